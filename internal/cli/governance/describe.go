@@ -41,6 +41,9 @@ func Describe(change membership.Change) []string {
 	case membership.ClaimVote:
 		addLine("Move the vote of operator %q", change.Operator)
 		keyLabel = "to server"
+	case membership.SetWitnesses:
+		addLine("Give the only voter %d witnesses", len(change.Keys))
+		keyLabel = "witness"
 	case membership.SetAdmins:
 		addLine("Replace the admins; %d of these %d must then sign", change.Threshold, len(change.Keys))
 	case membership.UpdateServers:

@@ -125,15 +125,18 @@ func (s *Store) SaveCheckpoint(checkpoint certificate.Checkpoint, commits certif
 	})
 }
 
-// SaveVoting syncs voting. The caller signs for its lock only after a nil result.
-func (s *Store) SaveVoting(voting epoch.Anchor) error {
-	if err := s.update(func(anchor *trustfile.Anchor) { anchor.Voting = voting }); err != nil {
-		return err
-	}
-	if minEpoch := s.Get().MinVotingEpoch; voting.LockEpoch != 0 && voting.LockEpoch < minEpoch {
+// SaveVoting syncs voting, and raises the checkpoint to parent, the certified epoch before its lock.
+// The caller signs for that lock only after a nil result.
+func (s *Store) SaveVoting(voting epoch.Anchor, parent certificate.Checkpoint, commits certificate.Quorum) error {
+	err := s.update(func(anchor *trustfile.Anchor) {
+		if anchor.Voting = voting; parent.Header.Epoch > anchor.Checkpoint.Header.Epoch {
+			anchor.Checkpoint, anchor.Commits = parent, commits
+		}
+	})
+	if minEpoch := s.Get().MinVotingEpoch; err == nil && voting.LockRank > 0 && voting.LockEpoch < minEpoch {
 		return fmt.Errorf("epoch=%d precedes the recovery record of epoch=%d, which this server has signed", voting.LockEpoch, minEpoch)
 	}
-	return nil
+	return err
 }
 
 // StopVotingBefore ends for good the voting in epochs before firstEpoch. The caller signs the

@@ -1,12 +1,34 @@
 package epoch
 
 import (
+	"errors"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
+
+// Errors that an [Application] returns.
+var (
+	// ErrPending means that the work runs in the background. The application causes a [Machine.Tick]
+	// at its end, and gives the result to the next call with the same arguments.
+	ErrPending = errors.New("the work is in progress")
+	// ErrNoProposal means that no change is pending.
+	ErrNoProposal = errors.New("there is nothing to propose")
+)
+
+// Parent describes the certified epoch that a machine builds on.
+type Parent struct {
+	Epoch uint64
+	// Voters and Witnesses are those of the next epoch. Only a sole voter has witnesses.
+	Voters    membership.VoterSet
+	Witnesses []signing.PublicKey
+	// Age is how long ago the epoch was certified.
+	Age time.Duration
+	// MaxBuildTime is how long a proposer may need, beyond a few round timeouts, to build on this epoch.
+	MaxBuildTime time.Duration
+}
 
 // Config holds the fixed inputs of a [Machine].
 type Config struct {
@@ -23,8 +45,8 @@ type Config struct {
 	RoundTimeout time.Duration
 	// EpochInterval is the longest time between epochs.
 	EpochInterval time.Duration
-	// CommitDelay, if set, returns how long this voter must still wait before it signs a commit.
-	CommitDelay func() time.Duration
+	// Anchor is the one on disk at the start.
+	Anchor Anchor
 	// IsDisconnected, if set, reports whether the link to voter has failed. A full uplink causes
 	// suspicion, but no disconnection. It affects latency only.
 	IsDisconnected func(voter signing.PublicKey) bool
@@ -35,11 +57,12 @@ type Config struct {
 
 // Application supplies the contents of epochs. Change sets are opaque, non-empty byte strings.
 type Application interface {
-	// BuildProposal returns a child of the last header passed to [Machine.Advance]. It returns
-	// false on failure, and if no change is pending unless allowEmpty is set. The change set
+	// BuildProposal returns a child of the last header passed to [Machine.Advance]. It may return
+	// [ErrPending], or [ErrNoProposal] unless allowEmpty is set. The change set
 	// exceeds targetBytes only if its first change does. The target halves with each stalled round.
-	BuildProposal(allowEmpty bool, targetBytes int) (header certificate.Header, changeSet []byte, ok bool)
+	BuildProposal(allowEmpty bool, targetBytes int) (header certificate.Header, changeSet []byte, err error)
 	// CheckProposal returns nil if changeSet leads from the parent to header. It uses no clock.
+	// It may return [ErrPending].
 	CheckProposal(header certificate.Header, changeSet []byte) error
 	// IsTimely reports whether the time of a header that is proposed for the first time is plausible.
 	IsTimely(header certificate.Header) bool
@@ -47,6 +70,10 @@ type Application interface {
 	IsRefused(changeSet []byte) bool
 	// IsSuspected reports whether voter is believed to be down. It affects latency only.
 	IsSuspected(voter signing.PublicKey) bool
+	// IsExcluded reports whether this server holds evidence against server.
+	IsExcluded(server signing.PublicKey) bool
+	// IsHalted reports whether this server must sign nothing in the current epoch.
+	IsHalted() bool
 }
 
 // Signatures is the signature scheme of votes. The server uses [Ed25519Signatures].
@@ -111,14 +138,15 @@ type DoubleVote struct{ First, Second SignedVote }
 type Effects struct {
 	// Messages depend on no unsaved state.
 	Messages []Envelope
-	// State, if not nil, is synced to disk next. Until that has succeeded the caller sends
+	// State and then Anchor, if not nil, are synced to disk next. Until that has succeeded the caller sends
 	// and commits nothing that follows, from this step or from a later one.
 	State             *State
+	Anchor            *Anchor
 	MessagesAfterSave []Envelope
 	// Decisions are candidates to verify and commit durably, before a call of [Machine.Advance].
 	Decisions   []Decision
 	EpochHints  []Hint
 	DoubleVotes []DoubleVote
-	// IsCongested is set if a round with a large proposal has timed out although its proposer runs.
+	// IsCongested is set if a round with a large proposal has ended without a prepare certificate although its proposer runs.
 	IsCongested bool
 }

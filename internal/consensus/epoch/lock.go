@@ -8,19 +8,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-const (
-	// maxBodyCount bounds the change sets in memory, besides the locked one and the proposed one.
-	maxBodyCount = 2
-	// trustedSuspicionCount is the number of stalled rounds after which a proposer waits for
-	// the lock reports of suspected voters too.
-	trustedSuspicionCount = 2
-)
-
-// body is a change set that the application has checked against the header with this hash.
-type body struct {
-	hash      signing.Hash
-	changeSet []byte
-}
+// trustedSuspicionCount is the number of stalled rounds after which a proposer waits for
+// the lock reports of suspected voters too.
+const trustedSuspicionCount = 2
 
 // lockOffer is a verified lock above the local one. It is adopted only with its change set:
 // a lock on a header that no honest voter can propose would stall the epoch forever.
@@ -30,52 +20,15 @@ type lockOffer struct {
 	hash        signing.Hash
 }
 
-func (m *Machine) findBody(hash signing.Hash) *body {
-	if m.lock != nil && m.lockedBody.hash == hash {
-		return m.lockedBody
-	}
-	for _, known := range m.bodies {
-		if known.hash == hash {
-			return known
-		}
-	}
-	return nil
-}
-
-func (m *Machine) addBody(hash signing.Hash, changeSet []byte) *body {
-	if len(m.bodies) > maxBodyCount {
-		oldest := slices.IndexFunc(m.bodies, func(known *body) bool { return !m.isProposed(known.hash) })
-		oldest = max(oldest, 0)
-		m.bodies = slices.Delete(m.bodies, oldest, oldest+1)
-	}
-	added := &body{hash: hash, changeSet: changeSet}
-	m.bodies = append(m.bodies, added)
-	return added
-}
-
-func (m *Machine) isProposed(hash signing.Hash) bool {
-	return m.round.proposal != nil && m.round.proposal.vote.Vote.HeaderHash == hash
-}
-
-// receiveChangeSet checks and keeps the change set of the round's proposal or of an offered lock.
-func (m *Machine) receiveChangeSet(senderIndex int, header certificate.Header, changeSet []byte) {
-	hash := header.Hash()
-	isNeeded := m.isProposed(hash) || slices.ContainsFunc(m.offers, func(offer lockOffer) bool { return offer.hash == hash })
-	if !isNeeded || m.findBody(hash) != nil || slices.Contains(m.round.checkedSenders, senderIndex) {
-		return
-	}
-	// The failure may be local, so it costs the sender this round only.
-	if m.config.Application.CheckProposal(header, changeSet) != nil {
-		m.round.checkedSenders = append(m.round.checkedSenders, senderIndex)
-		return
-	}
-	m.addBody(hash, changeSet)
+// mayAdopt reports whether lock is above the local one. A witness never replaces its lock.
+func (s *epochState) mayAdopt(lock *Lock) bool {
+	return lock.Rank() > s.lock.Rank() && (s.lock == nil || s.isVoter())
 }
 
 // offerLock verifies a lock and queues it for adoption, if it is above the local one and not
 // from a later round. Nil is ignored.
 func (m *Machine) offerLock(senderIndex int, lock *Lock) error {
-	if lock.Rank() <= m.lock.Rank() || lock.Prepares.Round > m.round.number {
+	if !m.mayAdopt(lock) || lock.Prepares.Round > m.round.number {
 		return nil
 	}
 	offer := lockOffer{senderIndex: senderIndex, lock: lock, hash: lock.Header.Hash()}
@@ -93,20 +46,26 @@ func (m *Machine) offerLock(senderIndex int, lock *Lock) error {
 	return nil
 }
 
-func (m *Machine) findOffer(senderIndex int) int {
-	return slices.IndexFunc(m.offers, func(offer lockOffer) bool { return offer.senderIndex == senderIndex })
+func (s *epochState) findOffer(senderIndex int) int {
+	return slices.IndexFunc(s.offers, func(offer lockOffer) bool { return offer.senderIndex == senderIndex })
 }
 
 // adoptLocks locks the highest offered header whose change set is known. That is safe: once a
 // quorum has committed a header in a round, every later prepare certificate is for that header.
 func (m *Machine) adoptLocks() {
 	for _, offer := range m.offers {
-		if known := m.findBody(offer.hash); known != nil && offer.lock.Rank() > m.lock.Rank() {
+		if known := m.findBody(offer.hash); known != nil && m.mayAdopt(offer.lock) {
 			m.lock, m.lockedBody = offer.lock, known
 			m.saveState()
 		}
 	}
-	m.offers = slices.DeleteFunc(m.offers, func(offer lockOffer) bool { return offer.lock.Rank() <= m.lock.Rank() })
+	m.offers = slices.DeleteFunc(m.offers, func(offer lockOffer) bool { return !m.mayAdopt(offer.lock) })
+}
+
+// lacksChangeSet reports whether the round has a proposal whose change set has not arrived.
+func (m *Machine) lacksChangeSet() bool {
+	hash := m.round.getProposedHash()
+	return m.round.proposal != nil && m.findBody(hash) == nil && !m.checks.hasHash(hash)
 }
 
 // fetchChangeSets asks for a change set that no relay has delivered, and asks the senders of
@@ -115,7 +74,7 @@ func (m *Machine) adoptLocks() {
 // goes to the proposer, since only it is certain to have the change set.
 func (m *Machine) fetchChangeSets() {
 	proposal := m.round.proposal
-	if proposal != nil && m.findBody(proposal.vote.Vote.HeaderHash) == nil && m.hasElapsed(proposal.fetchAt) {
+	if m.lacksChangeSet() && m.hasElapsed(proposal.fetchAt) {
 		proposal.fetchCount++
 		proposal.fetchAt = m.now + m.getTransferAllowance()/4 + m.config.RoundTimeout/8
 		m.hasElapsed(proposal.fetchAt)
@@ -123,7 +82,7 @@ func (m *Machine) fetchChangeSets() {
 		if proposal.fetchCount%2 == 0 {
 			source = m.getProposer(m.round.number)
 		}
-		m.sendToVoter(&Message{Kind: KindFetch, Header: &proposal.header}, source)
+		m.sendToSigner(&Message{Kind: KindFetch, Header: &proposal.header}, source)
 	}
 	if len(m.offers) == 0 || (!m.isActive && m.restart.isFinished) || !m.hasElapsed(m.fetchAt) {
 		return
@@ -132,8 +91,8 @@ func (m *Machine) fetchChangeSets() {
 	m.offers = append(m.offers[1:], offer)
 	m.fetchAt = m.now + m.getRoundTimeout()/4 + m.getTransferAllowance()/4
 	m.hasElapsed(m.fetchAt)
-	if !m.isProposed(offer.hash) || proposal.fetchCount > 0 {
-		m.sendToVoter(&Message{Kind: KindFetch, Header: &offer.lock.Header}, offer.senderIndex)
+	if !m.checks.hasHash(offer.hash) && (m.round.getProposedHash() != offer.hash || proposal.fetchCount > 0) {
+		m.sendToSigner(&Message{Kind: KindFetch, Header: &offer.lock.Header}, offer.senderIndex)
 	}
 }
 
@@ -149,7 +108,7 @@ func (m *Machine) answerFetch(voterIndex int, header certificate.Header) {
 		m.nextFetchAt = map[int]time.Duration{}
 	}
 	m.nextFetchAt[voterIndex] = m.now + m.config.RoundTimeout/8 + time.Duration(m.getRelayGroupSize())*getTransferTime(len(known.changeSet))
-	m.sendToVoter(&Message{Kind: KindChangeSet, Header: &header, ChangeSet: known.changeSet}, voterIndex)
+	m.sendToSigner(&Message{Kind: KindChangeSet, Header: &header, ChangeSet: known.changeSet}, voterIndex)
 }
 
 func (m *Machine) receiveLockReport(voterIndex int, message *Message) error {

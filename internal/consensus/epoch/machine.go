@@ -8,17 +8,12 @@
 package epoch
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
-
-// Never is the deadline of a machine that waits for nothing.
-const Never = time.Duration(math.MaxInt64)
 
 // distrustTimeoutCount is the duration of [Machine.Distrust], in multiples of [Config.RoundTimeout].
 const distrustTimeoutCount = 8
@@ -29,7 +24,8 @@ type Machine struct {
 	config Config
 	// loaded is the state that was on disk at the start.
 	loaded State
-	now    time.Duration
+	anchor Anchor
+	clock
 
 	epochState
 	round   roundState
@@ -40,16 +36,18 @@ type Machine struct {
 	// congestionShift scales the transfer time of large proposals. It outlasts an epoch, as slow links do.
 	congestionShift int
 
-	effects  Effects
-	deadline time.Duration
+	effects Effects
 }
 
 // epochState is reset by every new epoch.
 type epochState struct {
-	epoch  uint64
-	voters membership.VoterSet
-	// selfIndex is -1 if this server does not vote in this epoch.
-	selfIndex int
+	epoch uint64
+	signerSet
+	// selfIndex is -1 if this server is neither a voter nor a witness in this epoch.
+	selfIndex    int
+	maxBuildTime time.Duration
+	// hasLostLock is set if the anchor names a lock of this epoch that the loaded state lacks.
+	hasLostLock bool
 	// dueAt is when the epoch starts without pending changes.
 	dueAt time.Duration
 	// isActive is set once the epoch is known to be needed. Round timers run only then.
@@ -57,12 +55,12 @@ type epochState struct {
 	// stalledCount and skippedCount count the rounds that ended without a certificate: those
 	// that were attempted, and those that this voter timed out at once.
 	stalledCount, skippedCount int
-	// parentChangeSetBytes is the size of the last proposal that this voter saw for the parent epoch.
-	parentChangeSetBytes int
 
 	lock       *Lock
 	lockedBody *body
-	bodies     []*body
+	bodies     bodyList
+	checks     checkList
+	witness    witnessState
 	offers     []lockOffer
 	fetchAt    time.Duration
 	// nextFetchAt holds, by voter index, the earliest time at which a fetch is answered again.
@@ -76,29 +74,25 @@ type epochState struct {
 // New returns a machine that resumes from loaded, which is the zero value for an empty disk.
 // The caller calls [Machine.Advance] first.
 func New(config Config, loaded State) *Machine {
-	return &Machine{config: config, loaded: loaded, epochState: epochState{selfIndex: -1}, deadline: Never}
+	return &Machine{config: config, loaded: loaded, anchor: config.Anchor, epochState: epochState{selfIndex: -1}, clock: clock{deadline: Never}}
 }
 
-// Advance starts the epoch after parentEpoch, whose certificate the caller has committed
-// durably. voters are that epoch's, and age is how long ago the parent was certified.
+// Advance starts the epoch after parent, whose certificate the caller has committed durably.
 // An epoch that is not newer than the current one is ignored.
-func (m *Machine) Advance(now time.Duration, parentEpoch uint64, voters membership.VoterSet, age time.Duration) Effects {
+func (m *Machine) Advance(now time.Duration, parent Parent) Effects {
 	m.now = now
-	if parentEpoch < m.epoch {
+	if parent.Epoch < m.epoch {
 		return m.finishStep()
 	}
 	m.relaxCongestion()
 	previous := m.epochState
 	m.previousVotes = previous.votes
 	m.epochState = epochState{
-		epoch: parentEpoch + 1, voters: voters, selfIndex: slices.Index(voters, m.config.Key),
-		dueAt: now + m.config.EpochInterval - min(max(age, 0), m.config.EpochInterval),
-		votes: voteLog{epoch: parentEpoch + 1, voters: voters},
+		epoch: parent.Epoch + 1, signerSet: newSignerSet(parent, m.config.Application.IsExcluded), maxBuildTime: parent.MaxBuildTime,
+		dueAt: now + m.config.EpochInterval - min(max(parent.Age, 0), m.config.EpochInterval),
+		votes: voteLog{epoch: parent.Epoch + 1, voters: parent.Voters},
 	}
-	if m.round.proposal != nil {
-		m.parentChangeSetBytes = m.round.proposal.changeSetBytes
-	}
-	m.round = roundState{startedAt: now}
+	m.selfIndex, m.round = slices.Index(m.signers, m.config.Key), roundState{startedAt: now}
 	switch {
 	case m.isLedgerObsolete():
 		m.selfIndex = -1
@@ -107,7 +101,9 @@ func (m *Machine) Advance(now time.Duration, parentEpoch uint64, voters membersh
 	default:
 		m.loaded = State{}
 	}
+	m.hasLostLock = m.anchor.namesLostLock(m.epoch, m.lock)
 	m.reviseRestart(previous)
+	m.saveAnchor()
 	for _, entry := range m.deferred.take(m.epoch) {
 		_ = m.receive(entry.from, entry.message) // The error describes the sender only.
 	}
@@ -117,7 +113,7 @@ func (m *Machine) Advance(now time.Duration, parentEpoch uint64, voters membersh
 // isLedgerObsolete reports whether the current epoch is known to be certified already. A vote in it
 // could fork the archive, and would overwrite a later voting state.
 func (m *Machine) isLedgerObsolete() bool {
-	return m.loaded.Epoch > m.epoch || m.config.RequiredEpoch >= m.epoch
+	return max(m.loaded.Epoch, m.anchor.LockEpoch) > m.epoch || m.config.RequiredEpoch >= m.epoch
 }
 
 // Receive processes a message from a member. The error describes an invalid message; the
@@ -158,39 +154,47 @@ func (m *Machine) Distrust(peer signing.PublicKey) {
 
 // finishStep applies every rule whose condition holds, and returns the effects of the step.
 func (m *Machine) finishStep() Effects {
-	for m.deadline = Never; m.selfIndex >= 0; m.deadline = Never {
-		round := m.round.number
-		if !m.isActive && m.hasElapsed(m.dueAt) {
-			m.activate()
+	m.deadline = Never
+	switch {
+	case m.isLedgerObsolete() || m.config.Application.IsHalted():
+	case m.isVoter():
+		for round := m.round.number; ; round, m.deadline = m.round.number, Never {
+			if m.applyVoterRules(); m.round.number == round {
+				break
+			}
 		}
-		m.checkRelayedChangeSet()
+	case m.selfIndex >= 0:
+		m.collectChecks()
 		m.adoptLocks()
 		m.runRestart()
-		m.propose()
-		m.prepare()
-		m.aggregatePrepares()
-		m.commit()
-		m.aggregateCommits()
+		m.reportStoredLock()
 		m.fetchChangeSets()
-		m.timeOut()
-		m.aggregateTimeouts()
-		if m.round.number == round {
-			break
-		}
+	case !m.isIntact(): // It must be intact by the time that it is appointed.
+		m.runRestart()
 	}
 	effects := m.effects
 	m.effects = Effects{}
 	return effects
 }
 
-// hasElapsed reports whether deadline has passed. If not, it schedules a Tick no later than it.
-func (m *Machine) hasElapsed(deadline time.Duration) bool {
-	if m.now >= deadline {
-		return true
+func (m *Machine) applyVoterRules() {
+	m.collectChecks()
+	m.adoptLocks()
+	m.runRestart()
+	if !m.isActive && m.hasElapsed(m.dueAt) {
+		m.activate()
 	}
-	m.deadline = min(m.deadline, deadline)
-	return false
+	m.propose()
+	m.prepare()
+	m.aggregatePrepares()
+	m.commit()
+	m.aggregateCommits()
+	m.fetchChangeSets()
+	m.timeOut()
+	m.aggregateTimeouts()
 }
+
+func (s *epochState) isVoter() bool { return s.selfIndex >= 0 && s.selfIndex < len(s.voters) }
 
 func (m *Machine) activate() {
 	if !m.isActive {
@@ -203,6 +207,7 @@ func (m *Machine) saveState() {
 	if m.lock != nil {
 		m.effects.State.ChangeSet = m.lockedBody.changeSet
 	}
+	m.saveAnchor()
 }
 
 func (m *Machine) restoreState(state State) {
@@ -224,16 +229,16 @@ func (m *Machine) send(message *Message, to ...signing.PublicKey) {
 	message.Epoch, message.Round = m.epoch, m.round.number
 	switch {
 	case len(to) == 0:
-	case m.effects.State == nil:
+	case m.effects.State == nil && m.effects.Anchor == nil:
 		m.effects.Messages = append(m.effects.Messages, Envelope{To: to, Message: message})
 	default:
 		m.effects.MessagesAfterSave = append(m.effects.MessagesAfterSave, Envelope{To: to, Message: message})
 	}
 }
 
-func (m *Machine) sendToVoter(message *Message, voterIndex int) {
-	if voterIndex != m.selfIndex {
-		m.send(message, m.voters[voterIndex:voterIndex+1]...)
+func (m *Machine) sendToSigner(message *Message, signerIndex int) {
+	if signerIndex != m.selfIndex {
+		m.send(message, m.signers[signerIndex:signerIndex+1]...)
 	}
 }
 

@@ -31,9 +31,11 @@ const refusedVariant = 9
 
 type testApplication struct{}
 
-func (testApplication) BuildProposal(bool, int) (certificate.Header, []byte, bool) {
-	return certificate.Header{}, nil, false
+func (testApplication) BuildProposal(bool, int) (certificate.Header, []byte, error) {
+	return certificate.Header{}, nil, ErrNoProposal
 }
+func (testApplication) IsHalted() bool                     { return false }
+func (testApplication) IsExcluded(signing.PublicKey) bool  { return false }
 func (testApplication) IsTimely(certificate.Header) bool   { return true }
 func (testApplication) IsRefused(changeSet []byte) bool    { return changeSet[0] == refusedVariant }
 func (testApplication) IsSuspected(signing.PublicKey) bool { return false }
@@ -50,16 +52,16 @@ func newReadyMachine(t testing.TB) *Machine {
 		Key: key.Public(), Incarnation: signing.Incarnation{9}, Signatures: Ed25519Signatures{testArchive.ID, key},
 		Application: testApplication{}, RoundTimeout: time.Second, EpochInterval: time.Minute,
 	}, State{})
-	m.Advance(0, 0, testVoters, 0)
+	m.Advance(0, Parent{Epoch: 0, Voters: testVoters})
 	for sequence := range uint64(2) {
-		for _, voter := range []int{0, 1, 3} {
+		for _, voter := range []int{0, 1} {
 			receive(t, m, voter, &Message{Kind: KindAnswer, Epoch: 1, Nonce: &Nonce{signing.Incarnation{9}, sequence + 1}, Incarnation: &signing.Incarnation{}})
 		}
 	}
-	m.Advance(0, 1, testVoters, 0)
-	m.Advance(0, testEpoch-1, testVoters, 0)
-	if m.Phase() != PhaseIdle {
-		t.Fatalf("phase=%q, expected %q", m.Phase(), PhaseIdle)
+	m.Advance(0, Parent{Epoch: 1, Voters: testVoters})
+	m.Advance(0, Parent{Epoch: testEpoch - 1, Voters: testVoters})
+	if m.Status().Phase != PhaseIdle {
+		t.Fatalf("phase=%q, expected %q", m.Status().Phase, PhaseIdle)
 	}
 	return m
 }
@@ -186,7 +188,7 @@ func TestEarlyProposalSurvivesAFloodOfEarlyMessages(t *testing.T) {
 	proposer := ProposerIndex(header.Epoch, 0, len(testVoters))
 	vote := signVote(proposer, certificate.Vote{Type: certificate.Proposal, Epoch: header.Epoch, HeaderHash: header.Hash()})
 	receive(t, m, proposer, &Message{Kind: KindProposal, Epoch: header.Epoch, Header: &header, Vote: vote, ChangeSet: []byte{1}})
-	if effects := m.Advance(0, testEpoch, testVoters, 0); !hasVote(effects.Messages, certificate.Prepare) {
+	if effects := m.Advance(0, Parent{Epoch: testEpoch, Voters: testVoters}); !hasVote(effects.Messages, certificate.Prepare) {
 		t.Errorf("effects=%+v, expected a prepare of the deferred proposal", effects)
 	}
 }
@@ -220,7 +222,7 @@ func listSampleMessages() []*Message {
 		{Kind: KindChangeSet, Header: &header, ChangeSet: []byte{1}},
 		{Kind: KindQuery, Nonce: &Nonce{Sequence: 1}, LockRank: 1},
 		{Kind: KindAnswer, Nonce: &Nonce{Sequence: 1}, Incarnation: &signing.Incarnation{1}, Lock: lock},
-		{Kind: KindWitness, Observed: proposal.Vote},
+		{Kind: KindObserved, Observed: proposal.Vote},
 	}
 	for _, message := range messages {
 		message.Epoch = testEpoch

@@ -50,10 +50,16 @@ const (
 	KindChangeSet
 	// KindQuery asks for the receiver's position and lock. It has Nonce and LockRank.
 	KindQuery
-	// KindAnswer answers a query. It has the query's Nonce and the sender's Incarnation, and may have Lock.
+	// KindAnswer answers a query. It has the query's Nonce and the sender's Incarnation, and may have Lock and IsIncomplete.
 	KindAnswer
-	// KindWitness forwards another voter's vote in Observed, to expose a double vote.
-	KindWitness
+	// KindObserved forwards another voter's vote in Observed, to expose a double vote.
+	KindObserved
+	// KindBuilding says that the proposer of Round is still building its proposal.
+	KindBuilding
+	// KindStore asks a witness to store Lock. It has ChangeSetBytes, and may have ChangeSet.
+	KindStore
+	// KindStored has the Lock that a witness stores in Epoch.
+	KindStored
 )
 
 // SignedVote is a vote with its voter's detached signature.
@@ -107,7 +113,7 @@ type Message struct {
 	ChangeSetBytes uint32 `cbor:"11,keyasint,omitempty"`
 	// RelayTo lists the indexes of the voters that the receiver forwards the proposal to.
 	RelayTo []uint32 `cbor:"12,keyasint,omitempty"`
-	// IsResent marks a repeated timeout or query. It asks for the receiver's position.
+	// IsResent marks a repeated timeout, query or request to a witness. It asks for the receiver's position.
 	IsResent bool `cbor:"13,keyasint,omitempty"`
 	// IsBroadcast marks a timeout that every voter receives, so that none forwards the result.
 	IsBroadcast bool                 `cbor:"14,keyasint,omitempty"`
@@ -115,6 +121,8 @@ type Message struct {
 	Incarnation *signing.Incarnation `cbor:"16,keyasint,omitempty"`
 	// LockRank is the [Lock.Rank] of the sender's lock.
 	LockRank uint64 `cbor:"17,keyasint,omitempty"`
+	// IsIncomplete marks the answer of a server that may have lost a lock.
+	IsIncomplete bool `cbor:"18,keyasint,omitempty"`
 }
 
 // ParseMessage decodes a message and checks its structure. The caller bounds len(data).
@@ -166,8 +174,10 @@ func (m *Message) hasRequiredFields() bool {
 		return m.Lock != nil && m.Lock.Prepares.Round == m.Round
 	case KindDecision:
 		return m.Header != nil && m.Quorum != nil
-	case KindPosition, KindLockReport:
+	case KindPosition, KindLockReport, KindBuilding:
 		return true
+	case KindStore, KindStored:
+		return m.Lock != nil
 	case KindFetch:
 		return m.Header != nil
 	case KindChangeSet:
@@ -176,7 +186,7 @@ func (m *Message) hasRequiredFields() bool {
 		return m.Nonce != nil
 	case KindAnswer:
 		return m.Nonce != nil && m.Incarnation != nil
-	case KindWitness:
+	case KindObserved:
 		return m.Observed != nil
 	default:
 		return false

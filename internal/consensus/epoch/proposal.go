@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -37,7 +38,9 @@ func getGreatestCommonDivisor(a, b int) int {
 	return a
 }
 
-func (m *Machine) getProposer(round uint64) int { return ProposerIndex(m.epoch, round, len(m.voters)) }
+func (s *epochState) getProposer(round uint64) int {
+	return ProposerIndex(s.epoch, round, len(s.voters))
+}
 
 func (m *Machine) isProposer() bool { return m.getProposer(m.round.number) == m.selfIndex }
 
@@ -56,19 +59,46 @@ func (m *Machine) propose() {
 		}
 		// An epoch that a peer asked for is certified empty only if its change does not arrive.
 		allowEmpty := m.isActive && (m.hasElapsed(m.dueAt) || m.hasElapsed(m.round.timerStartedAt+m.getRoundTimeout()/2))
-		header, changeSet, ok := m.config.Application.BuildProposal(allowEmpty, MaxChangeSetBytes>>min(m.stalledCount, maxGrowthCount))
-		if !ok {
-			if allowEmpty {
+		header, changeSet, err := m.config.Application.BuildProposal(allowEmpty, MaxChangeSetBytes>>min(m.stalledCount, maxGrowthCount))
+		if m.trackBuild(errors.Is(err, ErrPending)); err != nil {
+			if allowEmpty && !m.round.isBuilding {
 				m.round.buildAt = m.now + m.config.RoundTimeout/4
 				m.hasElapsed(m.round.buildAt)
 			}
 			return
 		}
-		message.Header, proposed = &header, m.addBody(header.Hash(), changeSet)
+		message.Header, proposed = &header, m.bodies.add(&body{header.Hash(), changeSet}, signing.Hash{})
 	}
 	message.Vote, message.ChangeSetBytes = m.signVote(certificate.Proposal, proposed.hash), uint32(len(proposed.changeSet))
 	m.acceptProposal(message)
 	m.sendProposal(message, proposed.changeSet)
+}
+
+// trackBuild measures the proposer's build, and keeps the other voters from timing out during a long one.
+func (m *Machine) trackBuild(isPending bool) {
+	round := &m.round
+	if !round.isBuilding {
+		round.buildStartedAt, round.heartbeatAt = m.now, m.now+m.config.RoundTimeout/4
+	}
+	round.isBuilding, round.workTime = isPending, m.now-round.buildStartedAt
+	for isPending && m.hasElapsed(round.heartbeatAt) {
+		round.heartbeatAt = m.now + m.config.RoundTimeout/2
+		m.broadcast(&Message{Kind: KindBuilding})
+	}
+}
+
+// receiveBuilding starts the round's timer again, for as long as an honest build can last.
+func (m *Machine) receiveBuilding(senderIndex int, message *Message) {
+	round := &m.round
+	if message.Round != round.number || senderIndex != m.getProposer(round.number) || round.proposal != nil {
+		return
+	}
+	if round.buildStartedAt == 0 {
+		round.buildStartedAt = m.now
+	}
+	if m.now-round.buildStartedAt < m.growTimeout(buildTimeoutCount*m.config.RoundTimeout+m.maxBuildTime) {
+		round.timerStartedAt = m.now
+	}
 }
 
 // sendProposal broadcasts a proposal. A large change set follows through one relay for each
@@ -89,15 +119,15 @@ func (m *Machine) sendProposal(message *Message, changeSet []byte) {
 	for group := range slices.Chunk(receivers, m.getRelayGroupSize()) {
 		complete := *message
 		complete.ChangeSet, complete.RelayTo = changeSet, group[1:]
-		m.sendToVoter(&complete, int(group[0]))
+		m.sendToSigner(&complete, int(group[0]))
 	}
 }
 
-func (m *Machine) getRelayGroupSize() int { return int(math.Sqrt(float64(len(m.voters)))) }
+func (s signerSet) getRelayGroupSize() int { return int(math.Sqrt(float64(len(s.voters)))) }
 
 func (m *Machine) acceptProposal(message *Message) {
 	m.activate()
-	m.round.timerStartedAt = m.now
+	m.round.timerStartedAt, m.round.isBuilding = m.now, false
 	m.round.proposal = &proposal{vote: *message.Vote, header: *message.Header, changeSetBytes: int(message.ChangeSetBytes), arrivedAt: m.now}
 	m.round.proposal.fetchAt = m.now + m.getTransferAllowance()/2 + m.config.RoundTimeout/8
 }
@@ -125,7 +155,7 @@ func (m *Machine) receiveProposal(senderIndex int, message *Message) error {
 			return err
 		}
 	}
-	if len(message.ChangeSet) > 0 && m.round.relayed != message {
+	if len(message.ChangeSet) > 0 {
 		m.receiveChangeSet(senderIndex, *message.Header, message.ChangeSet)
 	}
 	return nil
@@ -149,13 +179,4 @@ func (m *Machine) relayProposal(message *Message) {
 		Kind: KindProposal, Entry: m.round.entry, Vote: &accepted.vote, Header: &accepted.header,
 		ChangeSet: message.ChangeSet, ChangeSetBytes: message.ChangeSetBytes,
 	}, receivers...)
-	m.round.relayed, m.round.relayedCheckAt = message, m.now+1
-}
-
-// checkRelayedChangeSet runs one step after the relay, so that the check does not delay the forwarding.
-func (m *Machine) checkRelayedChangeSet() {
-	if message := m.round.relayed; message != nil && m.hasElapsed(m.round.relayedCheckAt) {
-		m.round.relayed = nil
-		m.receiveChangeSet(m.getProposer(m.round.number), *message.Header, message.ChangeSet)
-	}
 }

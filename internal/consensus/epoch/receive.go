@@ -32,23 +32,23 @@ func (m *Machine) receive(from signing.PublicKey, message *Message) error {
 
 func (m *Machine) receiveFromLaterEpoch(from signing.PublicKey, message *Message) {
 	// The next proposer may overtake the certificate that this voter is about to receive.
-	isCertificateExpected := message.Epoch == m.epoch+1 && m.round.hasPrepared && message.Kind != KindPosition && !message.IsResent
+	isCertificateExpected := message.Epoch == m.epoch+1 && (m.round.hasPrepared || m.lock != nil) && message.Kind != KindPosition && !message.IsResent
 	if message.Kind == KindDecision {
 		m.hintEpoch(from, message.Epoch)
 	} else if !isCertificateExpected {
 		m.hintEpoch(from, message.Epoch-1)
 	}
-	if message.Kind != KindQuery && (message.Epoch == m.epoch+1 || message.Kind == KindAnswer) && slices.Contains(m.voters, from) {
+	if message.Kind != KindQuery && (message.Epoch == m.epoch+1 || message.Kind == KindAnswer) && slices.Contains(m.signers, from) {
 		m.deferred.add(from, message, len(m.voters))
 	}
 }
 
 func (m *Machine) receiveFromEarlierEpoch(from signing.PublicKey, message *Message) error {
-	if message.IsResent {
+	if message.IsResent && message.Kind != KindQuery {
 		m.sendPosition(from, message)
 	}
-	if voterIndex := slices.Index(m.voters, from); message.Kind == KindAnswer && voterIndex >= 0 {
-		m.recordAnswer(voterIndex, message)
+	if senderIndex := slices.Index(m.signers, from); message.Kind == KindAnswer && senderIndex >= 0 {
+		return m.receiveAnswer(senderIndex, message)
 	}
 	if message.Epoch != m.previousVotes.epoch {
 		return nil
@@ -60,17 +60,41 @@ func (m *Machine) receiveFromEarlierEpoch(from signing.PublicKey, message *Messa
 }
 
 func (m *Machine) receiveFromCurrentEpoch(from signing.PublicKey, message *Message) error {
-	voterIndex := slices.Index(m.voters, from)
-	if voterIndex >= 0 && message.Kind == KindDecision {
-		m.receiveDecision(voterIndex, message)
+	senderIndex := slices.Index(m.signers, from)
+	switch {
+	case senderIndex < 0:
 		return nil
-	}
-	if m.selfIndex < 0 || voterIndex < 0 {
+	case message.Kind == KindDecision:
+		m.receiveDecision(senderIndex, message)
+		return nil
+	case m.selfIndex < 0 && message.Kind == KindAnswer:
+		return m.receiveAnswer(senderIndex, message)
+	case m.selfIndex < 0:
 		return nil
 	}
 	if err := m.receiveEntry(message); err != nil {
 		return err
 	}
+	isFromVoter := senderIndex < len(m.voters)
+	switch {
+	case message.Kind == KindAnswer:
+		return m.receiveAnswer(senderIndex, message)
+	case message.Kind == KindFetch:
+		m.answerFetch(senderIndex, *message.Header)
+	case message.Kind == KindChangeSet:
+		m.receiveChangeSet(senderIndex, *message.Header, message.ChangeSet)
+	case isFromVoter && m.isVoter():
+		return m.receiveFromVoter(senderIndex, message)
+	case isFromVoter && message.Kind == KindStore:
+		return m.receiveStore(senderIndex, message)
+	case m.isVoter() && message.Kind == KindStored:
+		return m.receiveStored(senderIndex, message)
+	}
+	return nil
+}
+
+// receiveFromVoter handles the messages of a round, which only voters exchange.
+func (m *Machine) receiveFromVoter(voterIndex int, message *Message) error {
 	if err := m.recordObservedVote(&m.votes, message.Observed); err != nil {
 		return err
 	}
@@ -78,7 +102,7 @@ func (m *Machine) receiveFromCurrentEpoch(from signing.PublicKey, message *Messa
 	case KindProposal:
 		return m.receiveProposal(voterIndex, message)
 	case KindVote:
-		return m.receiveVote(from, *message.Vote)
+		return m.receiveVote(m.voters[voterIndex], *message.Vote)
 	case KindTimeout:
 		return m.receiveTimeout(voterIndex, message)
 	case KindTimeouts:
@@ -87,17 +111,13 @@ func (m *Machine) receiveFromCurrentEpoch(from signing.PublicKey, message *Messa
 		return m.receivePrepared(voterIndex, message)
 	case KindPosition:
 		if message.Round != m.round.number {
-			m.sendPosition(from, message)
+			m.sendPosition(m.voters[voterIndex], message)
 		}
 	case KindLockReport:
 		return m.receiveLockReport(voterIndex, message)
-	case KindFetch:
-		m.answerFetch(voterIndex, *message.Header)
-	case KindChangeSet:
-		m.receiveChangeSet(voterIndex, *message.Header, message.ChangeSet)
-	case KindAnswer:
-		return m.receiveAnswer(voterIndex, message)
-	case KindDecision, KindQuery, KindWitness: // Handled by the callers, or through Observed.
+	case KindBuilding:
+		m.receiveBuilding(voterIndex, message)
+	default: // Handled by the callers, or through Observed.
 	}
 	return nil
 }

@@ -2,13 +2,9 @@ package epoch
 
 import (
 	"slices"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
-
-// maxQueryShift caps the interval between repeats of a query at 2^4 quarters of the first timeout.
-const maxQueryShift = 4
 
 // restartState tracks Restart: the queries by which a process learns where an earlier
 // process with its key may have signed, since it cannot tell that its disk is old.
@@ -17,15 +13,74 @@ type restartState struct {
 	// epoch and round are the highest position of a quorum, once isFinished is set.
 	epoch, round uint64
 
-	// sequence numbers the queries. It is 0 before the first.
-	sequence uint64
-	// answers and previousAnswers hold, by voter index, the incarnations that answered the open
-	// query and the one before it. answers is nil while no query is open.
-	answers, previousAnswers []*signing.Incarnation
-	// quorumAt is when the open query had a quorum of answers, or Never.
-	quorumAt    time.Duration
-	resendAt    time.Duration
-	resendCount int
+	// sequence numbers the queries. An answer counts if its query is after baseSequence.
+	sequence, baseSequence uint64
+	// responders is by signer index. It is nil before the first query.
+	responders []responder
+	// hasQuorum is set once a quorum has answered any query.
+	hasQuorum bool
+	resend    resendTimer
+}
+
+// responder is what one incarnation has answered. It ran without losing its state whenever a query
+// was opened whose sequence is above heardSequence and at most answeredSequence.
+type responder struct {
+	// incarnation is nil before the first answer.
+	incarnation *signing.Incarnation
+	// heardSequence is the latest query at the arrival of its first answer, and answeredSequence the latest that it answered.
+	heardSequence, answeredSequence uint64
+	isIntact                        bool
+}
+
+func (r responder) spansQuery(sequence uint64) bool {
+	return r.heardSequence < sequence && sequence <= r.answeredSequence
+}
+
+// isFresh reports whether an answer to the query with sequence is at least as new as the last of its sender.
+func (s *restartState) isFresh(senderIndex int, sequence uint64) bool {
+	return s.responders != nil && sequence > s.baseSequence && sequence <= s.sequence && sequence >= s.responders[senderIndex].answeredSequence
+}
+
+func (s *restartState) recordAnswer(senderIndex int, answer *Message) {
+	sender := &s.responders[senderIndex]
+	if sender.incarnation == nil || *sender.incarnation != *answer.Incarnation {
+		sender.incarnation, sender.heardSequence = answer.Incarnation, s.sequence
+	}
+	sender.answeredSequence, sender.isIntact = answer.Nonce.Sequence, !answer.IsIncomplete
+}
+
+// hasSpanningQuorum reports whether a quorum spans one query, with an intact member of every other
+// quorum. At that query's opening none of them had lost its state since its first answer, so their
+// later answers are those of one instant. An answer counts only if isAdopted is true for its sender.
+func (s *restartState) hasSpanningQuorum(signers signerSet, isAdopted func(index int) bool) bool {
+	isTried := map[uint64]bool{}
+	for _, candidate := range s.responders {
+		sequence := candidate.heardSequence + 1
+		if !candidate.spansQuery(sequence) || isTried[sequence] {
+			continue
+		}
+		isTried[sequence] = true
+		isSpanning := func(index int) bool { return s.responders[index].spansQuery(sequence) && isAdopted(index) }
+		if signers.hasQuorum(isSpanning) && signers.intersectsEveryQuorum(func(index int) bool { return isSpanning(index) && s.responders[index].isIntact }) {
+			return true
+		}
+	}
+	return false
+}
+
+// listAwaited returns the signers that the next query goes to: those that have not answered and,
+// once a quorum has, those that are not intact or do not span the query after the latest first answer.
+func (s *restartState) listAwaited(signers signerSet, isAdopted func(index int) bool) (awaited []signing.PublicKey) {
+	var heardSequence uint64
+	for _, answered := range s.responders {
+		heardSequence = max(heardSequence, answered.heardSequence)
+	}
+	for index, answered := range s.responders {
+		if answered.incarnation == nil || !isAdopted(index) || (s.hasQuorum && (!answered.isIntact || !answered.spansQuery(heardSequence+1))) {
+			awaited = append(awaited, signers.signers[index])
+		}
+	}
+	return awaited
 }
 
 // mayVote reports whether this process may sign a proposal, prepare or commit in the current round.
@@ -35,143 +90,104 @@ func (m *Machine) mayVote() bool {
 	return m.restart.isFinished && !isAbstaining
 }
 
-// reviseRestart discards what a new epoch has invalidated.
+// reviseRestart discards what a new epoch has invalidated, and ends the loss of state.
 //
-// A quorum of epoch e's voters at (e, r) bounds the mesh's position only because it intersects
-// every quorum of e+1. If e changed the voters it may not, and the earlier process may have
-// signed in any later round or epoch, so Restart runs again among the new voters. The same
+// A quorum of epoch e's signers at (e, r) bounds the mesh's position only because it intersects
+// every quorum of e+1. If e changed the signers it may not, and the earlier process may have
+// signed in any later round or epoch, so Restart runs again among the new signers. The same
 // holds if epochs were skipped, since e may have been such an epoch.
 func (m *Machine) reviseRestart(previous epochState) {
-	hasSameVoters := slices.Equal(previous.voters, m.voters)
-	isObsolete := !hasSameVoters || previous.selfIndex < 0
+	hasSameSigners := slices.Equal(previous.signers, m.signers) && len(previous.voters) == len(m.voters)
+	isObsolete := !hasSameSigners || previous.selfIndex != m.selfIndex
 	if m.restart.isFinished {
-		isObsolete = previous.epoch == m.restart.epoch && (!hasSameVoters || m.epoch != previous.epoch+1)
+		isObsolete = previous.epoch == m.restart.epoch && (!hasSameSigners || m.epoch != previous.epoch+1)
+		if !isObsolete && m.anchor.IsIncomplete {
+			m.anchor = Anchor{LockEpoch: m.epoch} // An earlier ledger must not count as intact.
+			m.effects.Anchor = new(m.anchor)
+		}
 	}
 	if isObsolete {
-		m.restart = restartState{sequence: m.restart.sequence}
+		m.restart = restartState{sequence: m.restart.sequence, baseSequence: m.restart.sequence}
 	}
 }
 
-// runRestart queries the voters until a quorum has answered two consecutive queries from the
-// same incarnations. Every answer to the first precedes the second query, so there was an
-// instant at which none of them lost its state between its answers.
+// runRestart queries the signers until a quorum spans one query. No answer is discarded for being late,
+// so it ends whatever the delays are.
 func (m *Machine) runRestart() {
 	state := &m.restart
-	for !state.isFinished {
-		if state.answers == nil {
-			m.openQuery()
-		}
-		answerCount, repeatedCount, isAnyAwaited := m.countAnswers()
-		if answerCount >= m.voters.QuorumSize() {
-			state.quorumAt = min(state.quorumAt, m.now)
-		}
-		switch {
-		case repeatedCount >= m.voters.QuorumSize():
-			m.restart = restartState{isFinished: true, epoch: m.epoch, round: m.round.number, sequence: state.sequence}
-		case answerCount >= m.voters.QuorumSize() && (!isAnyAwaited || m.hasElapsed(state.quorumAt+m.config.RoundTimeout/5)):
-			state.previousAnswers, state.answers = state.answers, nil
-		default:
-			m.resendQuery()
-			return
-		}
+	if state.isFinished {
+		return
+	}
+	if state.responders == nil {
+		state.responders = make([]responder, len(m.signers))
+	}
+	if m.selfIndex >= 0 {
+		state.responders[m.selfIndex] = responder{incarnation: &m.config.Incarnation, answeredSequence: state.sequence + 1, isIntact: m.isIntact()}
+	}
+	isAdopted := func(index int) bool { return m.findOffer(index) < 0 }
+	if !state.hasQuorum && m.hasQuorum(func(index int) bool { return state.responders[index].incarnation != nil }) {
+		state.hasQuorum, state.resend = true, resendTimer{}
+	}
+	if state.hasQuorum && state.hasSpanningQuorum(m.signerSet, isAdopted) {
+		// The epoch is needed now: only its certificate shows which earlier votes took effect.
+		m.restart, m.dueAt = restartState{isFinished: true, epoch: m.epoch, round: m.round.number, sequence: state.sequence}, m.now
+		return
+	}
+	if state.resend.expire(&m.clock, m.config.RoundTimeout) {
+		state.sequence++
+		awaited := slices.DeleteFunc(state.listAwaited(m.signerSet, isAdopted), func(key signing.PublicKey) bool { return key == m.config.Key })
+		m.send(m.newQuery(state.sequence > state.baseSequence+1), awaited...)
 	}
 }
 
-func (m *Machine) openQuery() {
-	state := &m.restart
-	state.sequence++
-	state.answers = make([]*signing.Incarnation, len(m.voters))
-	state.answers[m.selfIndex] = &m.config.Incarnation
-	state.quorumAt, state.resendAt, state.resendCount = Never, m.now, 0
-}
-
-// countAnswers counts the answers to the open query whose locks have been adopted, and those
-// among them that repeat an answer to the previous query.
-func (m *Machine) countAnswers() (answerCount, repeatedCount int, isAnyAwaited bool) {
-	for index, incarnation := range m.restart.answers {
-		if incarnation == nil || m.findOffer(index) >= 0 {
-			isAnyAwaited = isAnyAwaited || !m.config.Application.IsSuspected(m.voters[index])
-			continue
-		}
-		answerCount++
-		if previous := m.restart.previousAnswers; previous != nil && previous[index] != nil && *previous[index] == *incarnation {
-			repeatedCount++
-		}
-	}
-	return answerCount, repeatedCount, isAnyAwaited
-}
-
-func (m *Machine) resendQuery() {
-	state := &m.restart
-	for m.hasElapsed(state.resendAt) {
-		state.resendAt = m.now + m.config.RoundTimeout/4<<min(state.resendCount, maxQueryShift)
-		state.resendCount++
-		var silent []signing.PublicKey
-		for index, incarnation := range state.answers {
-			if incarnation == nil || m.findOffer(index) >= 0 {
-				silent = append(silent, m.voters[index])
-			}
-		}
-		m.send(m.newQuery(), silent...)
-	}
-}
-
-func (m *Machine) newQuery() *Message {
-	return &Message{
-		Kind: KindQuery, Nonce: &Nonce{Incarnation: m.config.Incarnation, Sequence: m.restart.sequence}, LockRank: m.lock.Rank(),
-	}
+func (m *Machine) newQuery(isResent bool) *Message {
+	return &Message{Kind: KindQuery, Nonce: &Nonce{Incarnation: m.config.Incarnation, Sequence: m.restart.sequence}, LockRank: m.lock.Rank(), IsResent: isResent}
 }
 
 // answerQuery sends the position, and whatever part of its proof and of the lock the asker lacks.
 func (m *Machine) answerQuery(from signing.PublicKey, query *Message) {
-	if m.isLedgerObsolete() {
+	if m.isLedgerObsolete() || m.config.Application.IsHalted() {
 		return // The known position is higher than any that this server can prove.
 	}
-	answer := &Message{Kind: KindAnswer, Nonce: query.Nonce, Incarnation: &m.config.Incarnation, Entry: m.getEntryFor(query)}
+	answer := &Message{Kind: KindAnswer, Nonce: query.Nonce, Incarnation: &m.config.Incarnation, Entry: m.getEntryFor(query), IsIncomplete: !m.isIntact()}
 	if query.Epoch < m.epoch {
 		answer.Entry, answer.Lock = m.round.entry, m.lock
 	} else if query.Epoch == m.epoch && query.LockRank < m.lock.Rank() {
 		answer.Lock = m.lock
 	}
 	m.send(answer, from)
-	index := slices.Index(m.voters, from)
-	if index < 0 || query.Nonce.Sequence != 1 || query.IsResent {
+	index := slices.Index(m.signers, from)
+	if index < 0 || query.IsResent {
 		return
 	}
 	// The asker has just started, so it may have missed this server's timeout and its own query.
-	if m.round.timeout.resendCount > 0 {
-		m.sendToVoter(m.newTimeoutMessage(false, true), index)
+	if m.round.timeout.resend.count > 1 {
+		m.sendToSigner(m.newTimeoutMessage(false, true), index)
 	}
-	if m.restart.answers != nil && m.restart.answers[index] == nil {
-		repeated := m.newQuery()
-		repeated.IsResent = true // Keeps two restarting voters from repeating their queries in a loop.
-		m.send(repeated, from)
+	if m.restart.responders != nil && m.restart.responders[index].incarnation == nil {
+		m.send(m.newQuery(true), from)
 	}
 }
 
-// receiveAnswer handles an answer from the current epoch. One from a later epoch is deferred
-// until this server has reached it, so an unproven claim counts as silence.
-func (m *Machine) receiveAnswer(voterIndex int, answer *Message) error {
-	if !m.isAnswerFresh(answer) || answer.Round > m.round.number {
+// receiveAnswer handles an answer from the current or an earlier epoch. One from a later epoch is
+// deferred until this server has reached it, so an unproven claim counts as silence.
+func (m *Machine) receiveAnswer(senderIndex int, answer *Message) error {
+	if answer.Nonce.Incarnation != m.config.Incarnation || !m.restart.isFresh(senderIndex, answer.Nonce.Sequence) {
 		return nil
 	}
-	// The answer replaces an earlier offer, whose change set the sender may have lost since.
-	if position := m.findOffer(voterIndex); position >= 0 && answer.Lock.Rank() < m.offers[position].lock.Rank() {
-		m.offers = slices.Delete(m.offers, position, position+1)
+	// A server that signs nothing in this epoch needs neither its round nor its lock.
+	if answer.Epoch == m.epoch && m.selfIndex >= 0 {
+		if answer.Round > m.round.number {
+			return nil
+		}
+		// The answer replaces an earlier offer, whose change set the sender may have lost since.
+		if position := m.findOffer(senderIndex); position >= 0 && answer.Lock.Rank() < m.offers[position].lock.Rank() {
+			m.offers = slices.Delete(m.offers, position, position+1)
+		}
+		if err := m.offerLock(senderIndex, answer.Lock); err != nil {
+			return err
+		}
 	}
-	if err := m.offerLock(voterIndex, answer.Lock); err != nil {
-		return err
-	}
-	m.recordAnswer(voterIndex, answer)
+	m.restart.recordAnswer(senderIndex, answer)
 	return nil
-}
-
-func (m *Machine) isAnswerFresh(answer *Message) bool {
-	return m.restart.answers != nil && *answer.Nonce == Nonce{Incarnation: m.config.Incarnation, Sequence: m.restart.sequence}
-}
-
-func (m *Machine) recordAnswer(voterIndex int, answer *Message) {
-	if m.isAnswerFresh(answer) {
-		m.restart.answers[voterIndex] = answer.Incarnation
-	}
 }

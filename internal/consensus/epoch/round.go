@@ -14,7 +14,8 @@ type roundState struct {
 	number uint64
 	// entry holds the timeouts that opened the round. It is nil in round 0.
 	entry *certificate.Quorum
-	// timerStartedAt is the latest of the round's start, the epoch's activation, the proposal's arrival and the commit.
+	// timerStartedAt is the latest of the round's start, the epoch's activation, the proposer's last
+	// [KindBuilding], the proposal's arrival, the end of its check and the commit.
 	startedAt, timerStartedAt time.Duration
 
 	proposal *proposal
@@ -24,15 +25,26 @@ type roundState struct {
 
 	hasPrepared, hasCommitted                   bool
 	hasAggregatedPrepares, hasAggregatedCommits bool
-	hasRelayed, hasWitnessed                    bool
+	hasRelayed, hasExposed                      bool
 	// isRefused is set once [Application.IsRefused] has declined the proposal.
 	isRefused bool
-	// relayed is a forwarded proposal whose change set is checked at relayedCheckAt.
-	relayed        *Message
-	relayedCheckAt time.Duration
+	// isBuilding is set while this voter builds the proposal. buildStartedAt is the start of that,
+	// or on another voter the first [KindBuilding]. heartbeatAt is when the proposer sends the next.
+	isBuilding                  bool
+	buildStartedAt, heartbeatAt time.Duration
+	// workTime is how long this voter needed to build or to check the proposal.
+	workTime time.Duration
 	// buildAt is when the proposer may next try to build a proposal after a failure.
 	buildAt time.Duration
 	timeout timeoutState
+}
+
+// getProposedHash returns the zero hash if the round has no proposal.
+func (r *roundState) getProposedHash() signing.Hash {
+	if r.proposal == nil {
+		return signing.Hash{}
+	}
+	return r.proposal.vote.Vote.HeaderHash
 }
 
 // signVote signs a vote of the current round and adds it to the local log.
@@ -59,7 +71,7 @@ func (m *Machine) prepare() {
 		return
 	}
 	m.round.hasPrepared = true
-	m.sendToVoter(&Message{Kind: KindVote, Vote: m.signVote(certificate.Prepare, hash)}, m.getProposer(m.round.number))
+	m.sendToSigner(&Message{Kind: KindVote, Vote: m.signVote(certificate.Prepare, hash)}, m.getProposer(m.round.number))
 }
 
 // acceptsNewHeader applies the rules on which honest voters may disagree. They do not apply to a
@@ -73,15 +85,16 @@ func (m *Machine) acceptsNewHeader(header certificate.Header, changeSet []byte) 
 }
 
 // commit signs the locked header if its prepare certificate is from the current round.
+// A sole voter signs after its witnesses.
 func (m *Machine) commit() {
 	if m.round.hasCommitted || m.lock.Rank() != m.round.number+1 || !m.mayVote() {
 		return
 	}
-	if m.config.CommitDelay != nil && !m.hasElapsed(m.now+m.config.CommitDelay()) {
+	if len(m.getWitnesses()) > 0 && (m.round.getProposedHash() != m.lockedBody.hash || !m.collectWitnesses()) {
 		return
 	}
 	m.round.hasCommitted, m.round.timerStartedAt = true, m.now
-	m.sendToVoter(&Message{Kind: KindVote, Vote: m.signVote(certificate.Commit, m.lockedBody.hash)}, m.getProposer(m.round.number))
+	m.sendToSigner(&Message{Kind: KindVote, Vote: m.signVote(certificate.Commit, m.lockedBody.hash)}, m.getProposer(m.round.number))
 }
 
 func (m *Machine) receiveVote(from signing.PublicKey, vote SignedVote) error {
@@ -97,7 +110,7 @@ func (m *Machine) receiveVote(from signing.PublicKey, vote SignedVote) error {
 	isFirst := m.votes.isInWindow(vote.Vote.Round) && m.votes.findVote(vote.Vote, slices.Index(m.voters, from)) == nil
 	err := m.recordObservedVote(&m.votes, &vote)
 	if isFirst && err == nil {
-		m.sendToVoter(&Message{Kind: KindWitness, Observed: &vote}, proposerIndex)
+		m.sendToSigner(&Message{Kind: KindObserved, Observed: &vote}, proposerIndex)
 	}
 	return err
 }
@@ -136,19 +149,22 @@ func (m *Machine) aggregateCommits() {
 	if commits := m.assembleQuorum(certificate.Commit, m.round.number, hash, m.voters.QuorumSize()); commits != nil {
 		m.round.hasAggregatedCommits = true
 		message := &Message{Kind: KindDecision, Header: &header, Quorum: commits}
-		m.broadcast(message)
+		m.send(message, slices.Concat(m.signers[:m.selfIndex], m.signers[m.selfIndex+1:])...)
 		m.receiveDecision(m.selfIndex, message)
 	}
 }
 
 func (m *Machine) receiveDecision(senderIndex int, message *Message) {
 	// The certificate is not verified yet, so only the proposer can cause this broadcast.
-	if senderIndex == m.getProposer(m.round.number) {
+	if senderIndex == m.getProposer(m.round.number) && m.isVoter() {
 		m.exposeSplitProposal(message.Quorum.Round, *message.Header)
 	}
-	from, changeSet := m.voters[senderIndex], message.ChangeSet
-	if known := m.findBody(message.Header.Hash()); known != nil {
+	from, hash, changeSet := m.signers[senderIndex], message.Header.Hash(), message.ChangeSet
+	if known := m.findBody(hash); known != nil {
 		changeSet = known.changeSet
+	} else if pending := m.checks.findHash(hash); pending != nil && !m.config.Application.IsHalted() {
+		pending.deferDecision(senderIndex, message)
+		return
 	}
 	if len(changeSet) == 0 {
 		m.hintEpoch(from, m.epoch)
@@ -161,8 +177,8 @@ func (m *Machine) receiveDecision(senderIndex int, message *Message) {
 
 // exposeSplitProposal shows the round's proposal to every voter if a quorum voted for another.
 func (m *Machine) exposeSplitProposal(round uint64, header certificate.Header) {
-	if proposal := m.round.proposal; proposal != nil && round == m.round.number && proposal.header != header && !m.round.hasWitnessed {
-		m.round.hasWitnessed = true
-		m.broadcast(&Message{Kind: KindWitness, Observed: &proposal.vote})
+	if proposal := m.round.proposal; proposal != nil && round == m.round.number && proposal.header != header && !m.round.hasExposed {
+		m.round.hasExposed = true
+		m.broadcast(&Message{Kind: KindObserved, Observed: &proposal.vote})
 	}
 }

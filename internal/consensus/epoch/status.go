@@ -5,6 +5,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
+// stalledResendCount is the number of unanswered copies of a message after which a voter is stalled.
+const stalledResendCount = 3
+
 // Position is where a machine is in the protocol.
 type Position struct {
 	// Epoch is the epoch being decided: the last certified one plus 1.
@@ -21,45 +24,58 @@ type Phase string
 const (
 	PhaseNotVoting  Phase = "not-voting"
 	PhaseRestarting Phase = "restarting"
+	// PhaseIncomplete means that a quorum has answered Restart, and too few of them are intact.
+	PhaseIncomplete Phase = "incomplete"
 	PhaseIdle       Phase = "idle"
 	PhaseVoting     Phase = "voting"
-	// PhaseStalled means that this voter's timeout has gone to every voter without forming a quorum.
+	// PhaseStalled means that this voter has asked the other voters or its witnesses repeatedly, and lacks a quorum.
 	PhaseStalled Phase = "stalled"
 )
 
 // Position returns the current position.
 func (m *Machine) Position() Position {
-	return Position{Epoch: m.epoch, Round: m.round.number, HasProposal: m.round.proposal != nil || m.lock != nil}
+	return Position{Epoch: m.epoch, Round: m.round.number, HasProposal: m.round.proposal != nil || m.round.isBuilding || m.lock != nil}
 }
 
-// IsAwaitingLargeProposal reports whether the round has a change set above [MaxInlineBytes], and this voter has not timed out.
-func (m *Machine) IsAwaitingLargeProposal() bool {
-	return m.hasLargeProposal() && m.round.timeout.vote == nil
+// Status is a snapshot of a machine.
+type Status struct {
+	Phase Phase
+	// RestartEpoch is the epoch in which Restart finished, or 0 while it runs.
+	RestartEpoch uint64
+	// IsIntact is false while the server may have lost a lock that it signed for.
+	IsIntact bool
+	// IsAwaitingSlowProposal is set if the round's proposal is large or takes long to check, and this voter has not timed out.
+	IsAwaitingSlowProposal bool
 }
 
-// Phase returns the current phase.
-func (m *Machine) Phase() Phase {
+// Status returns the current status.
+func (m *Machine) Status() Status {
+	status := Status{Phase: PhaseVoting, RestartEpoch: m.restart.epoch, IsIntact: m.isIntact(), IsAwaitingSlowProposal: m.hasSlowProposal() && m.round.timeout.vote == nil}
 	switch {
-	case m.selfIndex < 0:
-		return PhaseNotVoting
+	case !m.isVoter():
+		status.Phase = PhaseNotVoting
+	case m.restart.hasQuorum && !m.intersectsEveryQuorum(func(index int) bool { return m.restart.responders[index].isIntact }):
+		status.Phase = PhaseIncomplete
 	case !m.restart.isFinished:
-		return PhaseRestarting
+		status.Phase = PhaseRestarting
 	case !m.isActive:
-		return PhaseIdle
-	case m.round.timeout.resendCount > 2:
-		return PhaseStalled
-	default:
-		return PhaseVoting
+		status.Phase = PhaseIdle
+	case m.round.timeout.resend.count > stalledResendCount || (m.isAwaitingWitnesses() && m.witness.resend.count > stalledResendCount):
+		status.Phase = PhaseStalled
 	}
+	return status
 }
 
-// ListMissingVoters returns the voters whose answer or timeout a restarting or stalled machine lacks.
+// ListMissingVoters returns the voters and witnesses whose answer or timeout a restarting or stalled machine lacks.
 func (m *Machine) ListMissingVoters() (missing []signing.PublicKey) {
-	phase := m.Phase()
-	timeout := certificate.Vote{Type: certificate.Timeout, Round: m.round.number}
-	for index, voter := range m.voters {
-		if (phase == PhaseRestarting && m.restart.answers[index] == nil) || (phase == PhaseStalled && m.votes.findVote(timeout, index) == nil) {
-			missing = append(missing, voter)
+	phase := m.Status().Phase
+	if phase == PhaseStalled && !m.isAwaitingWitnesses() {
+		return m.votes.listAbsentVoters(certificate.Timeout)
+	}
+	for index, key := range m.signers {
+		isUnheard := m.restart.responders != nil && m.restart.responders[index].incarnation == nil
+		if index != m.selfIndex && phase != PhaseNotVoting && (isUnheard || (phase == PhaseStalled && m.witness.stored[index].hash != m.lockedBody.hash)) {
+			missing = append(missing, key)
 		}
 	}
 	return missing

@@ -22,12 +22,15 @@ const (
 	// replicatedRoundCount is the number of stalled rounds after which [Config.IsReplicating] has no effect,
 	// so that a change set that cannot be replicated still gets its transfer allowance.
 	replicatedRoundCount = 2
-	// buildTimeFactor is the time to commit and to build a change set, in multiples of its transfer time.
-	buildTimeFactor = 8
+	// maxHolderAllowanceCount caps the transfer allowance of a voter that has the change set, in round timeouts.
+	// The voters that lack it keep the round open, since it ends only with a quorum of timeouts.
+	maxHolderAllowanceCount = 2
+	// buildTimeoutCount is how long any build may last, in round timeouts.
+	buildTimeoutCount = 4
+	// storeTimeFactor is how long a witness waits for a change set before it fetches it, in multiples of its transfer time.
+	storeTimeFactor = 8
 	// resendAggregatorCount is the number of later proposers that receive the first resend.
 	resendAggregatorCount = 3
-	// maxResendShift caps the interval between resends at 2^5 quarters of the first timeout.
-	maxResendShift = 5
 	// maxSkipCount bounds the rounds of an epoch that end without making the timeout grow.
 	maxSkipCount = 16
 )
@@ -41,25 +44,21 @@ type timeoutState struct {
 	// isDeclined is set if the proposer timed out without proposing.
 	isDeclined bool
 	// isAbandoned is set if the proposer timed out with another incarnation than that of its proposal.
-	// It has restarted, and will not aggregate the round's votes.
+	// It has restarted, and will not aggregate the round's votes. A sole voter sets it to propose its witnesses' lock.
 	isAbandoned bool
 	// isBlocked is set once more voters have timed out than a quorum can do without.
 	isBlocked bool
 	// forwardAt is when an aggregator forwards such timeouts. It is 0 until they are known.
 	forwardAt       time.Duration
 	aggregatorIndex int
-	sentAt          time.Duration
-	resendCount     int
+	resend          resendTimer
 }
 
-// getRoundTimeout returns the timeout without the transfer of the proposal. After a large epoch
-// it includes time for the proposer to commit that epoch and to build another.
-func (m *Machine) getRoundTimeout() time.Duration {
-	return m.growTimeout(m.config.RoundTimeout + buildTimeFactor*getTransferTime(m.parentChangeSetBytes))
-}
+// getRoundTimeout returns the timeout without the transfer and the check of the proposal.
+func (m *Machine) getRoundTimeout() time.Duration { return m.growTimeout(m.config.RoundTimeout) }
 
-func (m *Machine) growTimeout(timeout time.Duration) time.Duration {
-	for range min(m.stalledCount, maxGrowthCount) {
+func (s *epochState) growTimeout(timeout time.Duration) time.Duration {
+	for range min(s.stalledCount, maxGrowthCount) {
 		timeout += timeout / 2
 	}
 	return timeout
@@ -74,23 +73,44 @@ func (m *Machine) getTransferAllowance() time.Duration {
 	return m.growTimeout(min(allowance<<m.congestionShift, maxTransferAllowance))
 }
 
-// getRoundDeadline returns the time at which this voter signs a timeout of an active round.
+// getRoundDeadline returns the time at which this voter signs a timeout of an active round. Its own work
+// never counts against the round, and the other voters get as long again for theirs.
 func (m *Machine) getRoundDeadline() time.Duration {
-	deadline := m.round.timerStartedAt + m.getRoundTimeout()
-	if m.hasLargeProposal() && m.stalledCount < replicatedRoundCount && m.findBody(m.round.proposal.vote.Vote.HeaderHash) == nil &&
-		m.config.IsReplicating != nil && m.config.IsReplicating() {
+	round := &m.round
+	deadline := round.timerStartedAt + m.getRoundTimeout()
+	switch {
+	case round.isBuilding || m.checks.hasHash(round.getProposedHash()) || m.isAwaitingWitnesses():
+		return Never
+	case m.lock.Rank() == round.number+1:
 		return deadline
+	case !m.lacksChangeSet():
+		return deadline + m.growTimeout(round.workTime) + min(m.getTransferAllowance(), maxHolderAllowanceCount*m.getRoundTimeout())
+	case round.hasLargeProposal() && m.stalledCount < replicatedRoundCount && m.config.IsReplicating != nil && m.config.IsReplicating():
+		return deadline
+	default:
+		return deadline + m.getTransferAllowance()
 	}
-	return deadline + m.getTransferAllowance()
 }
 
-func (m *Machine) hasLargeProposal() bool {
-	return m.round.proposal != nil && m.round.proposal.changeSetBytes > MaxInlineBytes
+// isAwaitingWitnesses reports whether a sole voter has locked in this round. No later round would bring its witnesses back.
+func (m *Machine) isAwaitingWitnesses() bool {
+	return len(m.getWitnesses()) > 0 && m.round.hasAggregatedPrepares && !m.round.hasCommitted
+}
+
+func (r *roundState) hasLargeProposal() bool {
+	return r.proposal != nil && r.proposal.changeSetBytes > MaxInlineBytes
+}
+
+// hasSlowProposal reports whether the round's transfer or work may delay messages by more than a probe's timeout.
+func (m *Machine) hasSlowProposal() bool {
+	pending := m.checks.findHash(m.round.getProposedHash())
+	return m.round.hasLargeProposal() || (m.round.proposal != nil && m.round.workTime > m.config.RoundTimeout/4) ||
+		(pending != nil && m.now-pending.startedAt > m.config.RoundTimeout/4)
 }
 
 // relaxCongestion is called when an epoch ends. It shortens the allowance if a quarter of it was enough.
 func (m *Machine) relaxCongestion() {
-	if !m.hasLargeProposal() || m.now-m.round.proposal.arrivedAt < m.getTransferAllowance()/4 {
+	if !m.round.hasLargeProposal() || m.now-m.round.proposal.arrivedAt < m.getTransferAllowance()/4 {
 		m.congestionShift = max(0, m.congestionShift-1)
 	}
 }
@@ -98,9 +118,6 @@ func (m *Machine) relaxCongestion() {
 func getTransferTime(byteCount int) time.Duration {
 	return time.Duration(byteCount) * (time.Second / transferBytesPerSecond)
 }
-
-// getBlockingCount returns the fewest voters whose absence prevents a quorum. One of them is honest.
-func (m *Machine) getBlockingCount() int { return len(m.voters) - m.voters.QuorumSize() + 1 }
 
 // timeOut signs the round's timeout when the round is skipped or has stalled, and sends it.
 func (m *Machine) timeOut() {
@@ -110,8 +127,9 @@ func (m *Machine) timeOut() {
 	state := &m.round.timeout
 	if state.vote == nil {
 		state.isSkipped = m.shouldSkipRound()
-		if !state.isSkipped && !state.isBlocked &&
-			(!m.isActive || !m.hasElapsed(m.getRoundDeadline())) {
+		// Quicker voters time out while the others still receive or check a slow proposal.
+		isJoining := state.isBlocked && (!m.hasSlowProposal() || m.isProposerDisconnected())
+		if !state.isSkipped && !isJoining && (!m.isActive || !m.hasElapsed(m.getRoundDeadline())) {
 			return
 		}
 		state.vote, state.aggregatorIndex = m.signVote(certificate.Timeout, signing.Hash{}), -1
@@ -120,19 +138,18 @@ func (m *Machine) timeOut() {
 		}
 	}
 	if aggregatorIndex := m.listAggregators(1)[0]; aggregatorIndex != state.aggregatorIndex {
-		state.aggregatorIndex, state.sentAt = aggregatorIndex, m.now
+		state.aggregatorIndex, state.resend = aggregatorIndex, resendTimer{m.now + m.config.RoundTimeout/4, max(1, state.resend.count)}
 		m.sendTimeout(aggregatorIndex, false)
 	}
-	for m.isActive && m.hasElapsed(state.sentAt+m.config.RoundTimeout/4<<min(state.resendCount, maxResendShift)) {
-		state.sentAt = m.now
-		state.resendCount++
-		if state.resendCount > 1 {
-			m.broadcast(m.newTimeoutMessage(true, true))
-			continue
-		}
-		for _, index := range m.listAggregators(resendAggregatorCount) {
-			m.sendTimeout(index, true)
-		}
+	if !m.isActive || !state.resend.expire(&m.clock, m.config.RoundTimeout) {
+		return
+	}
+	if state.resend.count > 2 {
+		m.send(m.newTimeoutMessage(true, true), m.votes.listAbsentVoters(certificate.Timeout)...)
+		return
+	}
+	for _, index := range m.listAggregators(resendAggregatorCount) {
+		m.sendTimeout(index, true)
 	}
 }
 
@@ -143,9 +160,9 @@ func (m *Machine) shouldSkipRound() bool {
 		slices.Contains(m.round.checkedSenders, proposerIndex) {
 		return true
 	}
-	// Suspicion may be wrong, and usually is while the proposer's links carry a large change set.
+	// Suspicion may be wrong, and usually is while a slow proposal occupies the proposer's links or cores.
 	// Its limits keep it from ending every round.
-	if (m.hasLargeProposal() && !m.isProposerDisconnected()) ||
+	if (m.hasSlowProposal() && !m.isProposerDisconnected()) ||
 		proposerIndex == m.selfIndex || m.skippedCount >= maxSkipCount || !m.config.Application.IsSuspected(m.voters[proposerIndex]) {
 		return false
 	}
@@ -186,7 +203,7 @@ func (m *Machine) sendTimeout(aggregatorIndex int, isResent bool) {
 		m.votes.findTally(certificate.Timeout, m.round.number).isAggregator = true
 		return
 	}
-	m.sendToVoter(m.newTimeoutMessage(isResent, false), aggregatorIndex)
+	m.sendToSigner(m.newTimeoutMessage(isResent, false), aggregatorIndex)
 }
 
 func (m *Machine) receiveTimeout(senderIndex int, message *Message) error {
@@ -195,6 +212,9 @@ func (m *Machine) receiveTimeout(senderIndex int, message *Message) error {
 	}
 	if message.Round > m.round.number || (message.IsResent && message.Round < m.round.number) {
 		m.sendPosition(message.Vote.Voter, message)
+	}
+	if message.IsResent && message.IsBroadcast && message.Round == m.round.number && m.round.timeout.vote != nil {
+		m.sendToSigner(m.newTimeoutMessage(false, true), senderIndex) // The sender asks only those whose timeout it lacks.
 	}
 	m.recordVote(&m.votes, *message.Vote, false)
 	if t := m.votes.findTally(certificate.Timeout, message.Round); t != nil && !message.IsBroadcast {
@@ -267,10 +287,10 @@ func (m *Machine) receiveEntry(message *Message) error {
 func (m *Machine) enterRound(entry *certificate.Quorum, isAggregator bool) {
 	if m.round.timeout.isSkipped && m.round.proposal == nil && m.skippedCount < maxSkipCount {
 		m.skippedCount++
-	} else if m.isActive {
+	} else if m.isActive && m.isVoter() {
 		m.stalledCount++
 	}
-	if m.hasLargeProposal() && !m.round.timeout.isAbandoned && !m.isProposerDisconnected() {
+	if m.round.hasLargeProposal() && m.lock.Rank() <= m.round.number && !m.round.timeout.isAbandoned && !m.isProposerDisconnected() {
 		m.congestionShift = min(m.congestionShift+3, maxCongestionShift)
 		m.effects.IsCongested = true
 	}
@@ -280,5 +300,7 @@ func (m *Machine) enterRound(entry *certificate.Quorum, isAggregator bool) {
 		m.broadcast(&Message{Kind: KindPosition, Entry: entry})
 	}
 	m.saveState()
-	m.sendToVoter(&Message{Kind: KindLockReport, Lock: m.lock}, m.getProposer(m.round.number))
+	if m.isVoter() {
+		m.sendToSigner(&Message{Kind: KindLockReport, Lock: m.lock}, m.getProposer(m.round.number))
+	}
 }

@@ -38,6 +38,7 @@ func TestRoundEndsAtOnceOnlyIfItsProposerHasRestarted(t *testing.T) {
 			t.Errorf("%s: hasTimedOut=%t, expected %t", name, actual, testCase.isAbandoned)
 		}
 		receive(t, m, testCase.secondVoter, newTimeout(testCase.secondVoter, signing.Incarnation{}))
+		m.Tick(m.Deadline())
 		if isCongested := m.congestionShift > 0; m.round.number != 1 || isCongested == testCase.isAbandoned {
 			t.Errorf("%s: round=%d isCongested=%t, expected 1 and %t", name, m.round.number, isCongested, !testCase.isAbandoned)
 		}

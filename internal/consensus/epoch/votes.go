@@ -64,6 +64,16 @@ func (l *voteLog) findVote(vote certificate.Vote, voterIndex int) *loggedVote {
 	return nil
 }
 
+// listAbsentVoters returns the voters without a vote of voteType in the current round.
+func (l *voteLog) listAbsentVoters(voteType certificate.VoteType) (absent []signing.PublicKey) {
+	for index, voter := range l.voters {
+		if l.findVote(certificate.Vote{Type: voteType, Round: l.round}, index) == nil {
+			absent = append(absent, voter)
+		}
+	}
+	return absent
+}
+
 func (t *tally) searchVoter(voterIndex int) (position int, found bool) {
 	return slices.BinarySearchFunc(t.votes, uint32(voterIndex), func(vote loggedVote, index uint32) int { return cmp.Compare(vote.VoterIndex, index) })
 }

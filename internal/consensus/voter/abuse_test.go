@@ -62,7 +62,7 @@ func (c *cluster) requireRefusal(change changeset.Change, expected string) {
 	isRefused := make(chan bool)
 	time.Sleep(time.Second) // Virtual time, in which every voter reaches the newest epoch.
 	for _, s := range []*server{c.servers[0], c.servers[2]} {
-		if s.post(ctx, func() { isRefused <- application{s.Service}.IsRefused(signing.Encode(changeset.Set{change})) }) != nil || !<-isRefused {
+		if s.post(ctx, func() { isRefused <- s.application.IsRefused(signing.Encode(changeset.Set{change})) }) != nil || !<-isRefused {
 			c.t.Fatalf("server %s would prepare the change", s.key)
 		}
 	}

@@ -48,18 +48,3 @@ func TestProposerThatLostItsLedgerDeliversItsAnchoredCertificate(t *testing.T) {
 		c.saveFile(1-proposer, 5*time.Minute)
 	})
 }
-
-func TestEmptiedSoleVoterCertifiesNoEpoch(t *testing.T) {
-	var isEmptied atomic.Bool
-	isEmptied.Store(true)
-	runCluster(t, 1, 1, func(_ int, config *Config) { config.IsEmptied = isEmptied.Load }, func(c *cluster) {
-		time.Sleep(10 * time.Minute)
-		if actual := c.servers[0].ledger.Current().Header.Epoch; actual != 0 {
-			c.t.Fatalf("epoch=%d while IsEmptied, expected 0", actual)
-		}
-		c.servers[0].stop()
-		isEmptied.Store(false)
-		c.start(0)
-		c.saveFile(0, 10*time.Second)
-	})
-}

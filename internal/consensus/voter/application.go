@@ -1,8 +1,12 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -12,58 +16,135 @@ import (
 // maxHeaderTimeOffset bounds the difference between a new header's time and [Config.Now].
 const maxHeaderTimeOffset = 2 * time.Minute
 
-// application implements epoch.Application over the ledger and the pool, on the event loop.
-type application struct{ *Service }
+// job is work that runs off the event loop. Its other fields are valid once isDone returns true.
+type job struct {
+	done     chan struct{}
+	proposal ledger.Proposal
+	// changeSet is the encoding of proposal.Set.
+	changeSet []byte
+	err       error
+}
 
-func (a application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, bool) {
-	if len(a.parent.Voters) == 1 && a.config.IsEmptied != nil && a.config.IsEmptied() {
-		return certificate.Header{}, nil, false
+func (j *job) isDone() bool {
+	select {
+	case <-j.done:
+		return true
+	default:
+		return false
 	}
-	a.pool.removeIf(func(entry *poolEntry) bool {
-		return a.config.CheckHistory() != nil || a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry) || a.isAbandoned(entry)
+}
+
+// application implements epoch.Application over the ledger and the pool. Its methods run on the event loop.
+type application struct {
+	*Service
+	// build is the proposal that is being built from builtChanges in builtRound, or nil.
+	build        *job
+	builtChanges []changeset.Change
+	builtRound   uint64
+	// checks is by the header and the address of the change set, which the machine passes again until it has the verdict.
+	checks map[checkKey]*job
+	// latest is the last job that succeeded. It saves decoding its change set again.
+	latest *job
+}
+
+type checkKey struct {
+	header    certificate.Header
+	changeSet *byte
+}
+
+// reset forgets the jobs of the last epoch, which end by themselves.
+func (a *application) reset() { a.build, a.checks, a.latest = nil, map[checkKey]*job{}, nil }
+
+func (a *application) startJob(run func(*job) error) *job {
+	started := &job{done: make(chan struct{})}
+	a.workers.Go(func() {
+		started.err = run(started)
+		close(started.done)
+		wakeup.Signal(a.finishedJobs)
 	})
-	for len(a.pool.entries) > 0 || allowEmpty {
-		entryCount, changes := len(a.pool.entries), listOldestChanges(a.listProposableEntries(), targetBytes)
-		if len(changes) == 0 && !allowEmpty {
-			break
+	return started
+}
+
+// selectChanges removes the pool's entries that must not be proposed, and returns the next set's candidates.
+func (a *application) selectChanges(targetBytes int) []changeset.Change {
+	a.pool.removeIf(func(entry *poolEntry) bool {
+		return a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry) || a.isAbandoned(entry)
+	})
+	return listOldestChanges(a.listProposableEntries(), targetBytes)
+}
+
+func (a *application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, error) {
+	finished, round := a.build, a.machine.Position().Round
+	if finished != nil && !finished.isDone() {
+		return certificate.Header{}, nil, epoch.ErrPending
+	}
+	// The result of an earlier round has an old time, and may have changes that were abandoned since.
+	if a.build = nil; a.builtRound != round {
+		finished = nil
+	}
+	if finished != nil && finished.err != nil {
+		a.config.Logger.Error("could not build a proposal", "error", finished.err)
+		return certificate.Header{}, nil, finished.err
+	}
+	entryCount := len(a.pool.entries)
+	a.pool.removeIf(func(entry *poolEntry) bool {
+		return finished != nil && finished.proposal.Rejections[entry.hash] != nil && finished.proposal.Rejections[entry.hash].Code != changeset.CodeDeferred
+	})
+	// Other changes may wait behind those that were invalid or certified already.
+	isPartial := len(a.pool.entries) < entryCount && len(a.builtChanges) < entryCount
+	changes := a.selectChanges(targetBytes)
+	switch {
+	case finished != nil && finished.proposal.Header.ParentHash != a.parent.HeaderHash: // The ledger has caught up meanwhile.
+		return certificate.Header{}, nil, epoch.ErrNoProposal
+	case finished != nil && !isPartial && (len(finished.proposal.Set) > 0 || allowEmpty):
+		a.latest = finished
+		return finished.proposal.Header, finished.changeSet, nil
+	case !allowEmpty && (len(changes) == 0 || (finished != nil && slices.Equal(changes, a.builtChanges))):
+		return certificate.Header{}, nil, epoch.ErrNoProposal
+	}
+	a.builtChanges, a.builtRound = changes, round
+	a.build = a.startJob(func(built *job) (err error) {
+		if built.proposal, err = a.config.Ledger.BuildProposal(changes, a.config.Now()); err == nil {
+			built.changeSet = signing.Encode(built.proposal.Set)
 		}
-		proposal, err := a.config.Ledger.BuildProposal(changes, a.config.Now())
-		if err != nil {
-			a.config.Logger.Error("could not build a proposal", "error", err)
-			break
-		}
-		a.pool.removeIf(func(entry *poolEntry) bool {
-			rejection := proposal.Rejections[entry.hash]
-			return rejection != nil && rejection.Code != changeset.CodeDeferred
+		return err
+	})
+	return certificate.Header{}, nil, epoch.ErrPending
+}
+
+func (a *application) CheckProposal(header certificate.Header, changeSet []byte) error {
+	key := checkKey{header, &changeSet[0]}
+	check := a.checks[key]
+	if check == nil {
+		a.checks[key] = a.startJob(func(checked *job) (err error) {
+			checked.changeSet = changeSet
+			if checked.proposal.Set, err = signing.Decode[changeset.Set](changeSet); err != nil {
+				return err
+			}
+			return a.config.Ledger.CheckProposal(header, checked.proposal.Set)
 		})
-		if len(a.pool.entries) < entryCount && (len(proposal.Set) == 0 || len(changes) < entryCount) {
-			continue // Some changes were invalid or certified already, and others may wait behind them.
-		}
-		// The ledger may have caught up since the machine last advanced.
-		if proposal.Header.ParentHash != a.parent.HeaderHash || (len(proposal.Set) == 0 && !allowEmpty) {
-			break
-		}
-		return proposal.Header, signing.Encode(proposal.Set), true
 	}
-	return certificate.Header{}, nil, false
+	if check == nil || !check.isDone() {
+		return epoch.ErrPending
+	}
+	delete(a.checks, key)
+	if check.err == nil {
+		a.latest = check
+	} else if a.config.Ledger.Current().Header.Epoch < header.Epoch {
+		a.config.Logger.Warn("refusing a proposal", "epoch", header.Epoch, "error", check.err)
+	}
+	return check.err
 }
 
-func (a application) CheckProposal(header certificate.Header, changeSet []byte) error {
-	set, err := signing.Decode[changeset.Set](changeSet)
-	if err == nil {
-		err = a.config.Ledger.CheckProposal(header, set)
+func (a *application) decodeSet(changeSet []byte) (changeset.Set, error) {
+	if a.latest != nil && slices.Equal(a.latest.changeSet, changeSet) {
+		return a.latest.proposal.Set, nil
 	}
-	if err != nil && a.config.Ledger.Current().Header.Epoch < header.Epoch {
-		a.config.Logger.Warn("refusing a proposal", "epoch", header.Epoch, "error", err)
-	}
-	return err
+	return signing.Decode[changeset.Set](changeSet)
 }
 
-func (a application) IsRefused(changeSet []byte) bool {
-	set, err := signing.Decode[changeset.Set](changeSet)
-	if err == nil && len(set) > 0 {
-		err = a.config.CheckHistory()
-	}
+func (a *application) IsRefused(changeSet []byte) bool {
+	set, err := a.decodeSet(changeSet)
 	for index := 0; index < len(set) && err == nil; index++ {
 		err = a.refusals.checkChange(a.parent.Members, set[index])
 	}
@@ -73,13 +154,20 @@ func (a application) IsRefused(changeSet []byte) bool {
 	return err != nil
 }
 
-func (a application) IsTimely(header certificate.Header) bool {
+func (a *application) IsTimely(header certificate.Header) bool {
 	return header.Time().Sub(a.config.Now()).Abs() <= maxHeaderTimeOffset
 }
 
-func (a application) IsSuspected(voter signing.PublicKey) bool {
+func (a *application) IsSuspected(voter signing.PublicKey) bool {
 	return a.isSuspected(a.parent.Members, voter)
 }
+
+func (a *application) IsExcluded(server signing.PublicKey) bool {
+	serverIndex, isMember := a.parent.Members.FindServer(server)
+	return !isMember || !a.config.IsAvailable(serverIndex)
+}
+
+func (a *application) IsHalted() bool { return a.config.checkVoting(a.parent.Header.Epoch+1) != nil }
 
 // isSuspected reports whether a server is believed to be down or is excluded. It is safe for concurrent use.
 func (s *Service) isSuspected(members *membership.Membership, key signing.PublicKey) bool {

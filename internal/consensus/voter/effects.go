@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -16,13 +17,13 @@ func (s *Service) perform(effects epoch.Effects) {
 	if effects.IsCongested {
 		s.replicator.recordCongestion()
 	}
-	if s.unsaved == nil {
+	if s.unsaved == nil && s.unsavedAnchor == nil {
 		s.sendAll(effects.Messages)
 	}
-	if effects.State != nil {
-		s.unsaved = effects.State
-	}
-	if s.saveState() {
+	s.unsaved, s.unsavedAnchor = cmp.Or(effects.State, s.unsaved), cmp.Or(effects.Anchor, s.unsavedAnchor)
+	isSaved := s.saveState()
+	s.reportRestart(isSaved)
+	if isSaved {
 		s.sendAll(effects.MessagesAfterSave)
 		for _, decision := range effects.Decisions {
 			s.commitDecision(decision)
@@ -36,28 +37,50 @@ func (s *Service) perform(effects epoch.Effects) {
 	}
 }
 
-// saveState syncs the unsaved state, if any, and reports whether none remains.
+// saveState syncs the unsaved state and then the anchor, and reports whether nothing remains. In the
+// other order, a crash between the two would look like the loss of a lock.
 func (s *Service) saveState() bool {
-	if s.unsaved == nil {
+	if s.unsaved == nil && s.unsavedAnchor == nil {
 		return true
 	}
 	startedAt := time.Now()
-	err := s.store.save(*s.unsaved)
+	var err error
+	if s.unsaved != nil {
+		if err = s.store.save(*s.unsaved); err == nil {
+			s.recordLock(*s.unsaved)
+			s.unsaved = nil
+		}
+	}
+	if s.unsavedAnchor != nil && err == nil {
+		if err = s.config.Anchor.SaveVoting(*s.unsavedAnchor, s.parent.Checkpoint(), s.parent.Certificate.Commits); err == nil {
+			s.unsavedAnchor = nil
+		}
+	}
 	s.metrics.saveSeconds.Observe(time.Since(startedAt).Seconds())
 	if s.status.setSaveError(err) && err != nil {
 		s.config.Logger.Error("not voting until the voting state can be saved", "error", err)
 	}
-	if err == nil {
-		s.recordLock(*s.unsaved)
-		s.unsaved = nil
-	}
 	return err == nil
+}
+
+// reportRestart reports the end of Restart once the locks that it has adopted are saved.
+func (s *Service) reportRestart(isSaved bool) {
+	status := s.machine.Status()
+	if status.Phase == epoch.PhaseNotVoting {
+		status.RestartEpoch = 0
+	}
+	if status.RestartEpoch != s.restartEpoch && (isSaved || status.RestartEpoch == 0) {
+		s.restartEpoch = status.RestartEpoch
+		s.config.Ledger.SetUnknownVotes(s.restartEpoch == 0)
+		s.config.Observer.OnRestart(s.restartEpoch)
+	}
 }
 
 // recordLock reports the lock of a saved state to the ledger, whose readers must not rule out its epoch.
 func (s *Service) recordLock(state epoch.State) {
 	if state.Lock != nil {
 		s.config.Ledger.RecordLock(state.Lock.Header)
+		s.config.Observer.OnLock(state.Lock.Header)
 	}
 }
 
@@ -94,7 +117,7 @@ func (s *Service) commitDecision(decision epoch.Decision) {
 	if decision.From == s.key && !isSoleVoter {
 		s.notifySubmitters(decision)
 	}
-	set, err := signing.Decode[changeset.Set](decision.ChangeSet)
+	set, err := s.application.decodeSet(decision.ChangeSet)
 	if err == nil {
 		err = s.config.Ledger.Commit(decision.Certificate, set)
 	}

@@ -27,7 +27,7 @@ const (
 	// MethodSubmitByHash is MethodBulkSubmit with a hash in place of the change. It fails unless the receiver has cached that,
 	// and returns nothing if the receiver refuses it.
 	MethodSubmitByHash = "voter.submit-by-hash/1"
-	// MethodQueryChanges takes a list of hashes, and returns one byte for each: 1 if that change is cached, and otherwise 0.
+	// MethodQueryChanges takes the hashes of changes that the sender has cached, and returns one byte for each: 1 if that change is cached, and otherwise 0.
 	MethodQueryChanges = "voter.query-changes/1"
 	// MethodReplicate takes a [SubmitRequest] from a voter, and caches its change without submitting it.
 	MethodReplicate = "voter.replicate/1"
@@ -41,6 +41,8 @@ const (
 	MethodWake = "voter.wake/1"
 	// MethodProbe has an empty request and an empty response. It opens a link and shows that the peer runs.
 	MethodProbe = "voter.probe/1"
+	// MethodPosition has an empty request, and returns the receiver's [epoch.Position], whose epoch is 0 while it starts.
+	MethodPosition = "voter.position/1"
 	// MethodDiskFailure is one-way and empty. A voter repeats it while its disk keeps it from voting.
 	MethodDiskFailure = "voter.disk-failure/1"
 )
@@ -77,11 +79,12 @@ func (s *Service) registerHandlers() {
 	network.Handle(MethodCompactProposal, high(epoch.MaxControlBytes), s.handleCompactProposal)
 	// These two have the normal priority, so that they wait for no change on the same link.
 	network.Handle(MethodSubmitByHash, transport.Options{MaxBytes: envelopeBytes}, s.handleSubmitByHash)
-	network.Handle(MethodQueryChanges, transport.Options{}, s.handleQueryChanges)
+	network.Handle(MethodQueryChanges, transport.Options{}, s.replicator.answerQuery)
 	// A delegated change waits for a whole epoch, so it must not hold the budget of votes.
 	network.Handle(MethodDelegate, bulk(epoch.MaxInlineBytes), s.handleDelegate)
 	network.Handle(MethodWake, high(envelopeBytes), s.handleWake)
 	network.Handle(MethodDiskFailure, high(envelopeBytes), s.handleDiskFailure)
+	network.Handle(MethodPosition, high(envelopeBytes), s.status.handlePosition)
 	network.Handle(MethodProbe, high(envelopeBytes), func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return nil, nil })
 }
 

@@ -135,7 +135,7 @@ func (s *Service) getProposer(roundOffset uint64) signing.PublicKey {
 }
 
 func (s *Service) probeProposer(roundOffset uint64, maxAge time.Duration) {
-	if proposer := s.getProposer(roundOffset); proposer != s.key && s.machine.Phase() != epoch.PhaseNotVoting {
+	if proposer := s.getProposer(roundOffset); proposer != s.key && s.machine.Status().Phase != epoch.PhaseNotVoting {
 		s.detector.probe(proposer, maxAge)
 	}
 }
@@ -152,10 +152,10 @@ func (s *Service) probeProposers() {
 	s.probeLookahead(s.config.Policy.RoundTimeout)
 }
 
-// probeLargeProposer probes the proposer of a large change set once per round timeout, since only traffic
+// probeLargeProposer probes the proposer of a large or slow change set once per round timeout, since only traffic
 // reveals a failed link. It returns the deadline of its next call.
 func (s *Service) probeLargeProposer() time.Duration {
-	if !s.machine.IsAwaitingLargeProposal() {
+	if !s.machine.Status().IsAwaitingSlowProposal {
 		return epoch.Never
 	}
 	s.probeProposer(0, s.config.Policy.RoundTimeout)
@@ -179,7 +179,9 @@ func (s *Service) wake() {
 // watchPool runs the watchdog after each event.
 func (s *Service) watchPool() {
 	now, state := s.getElapsed(), &s.watchdog
-	if len(s.pool.entries) == 0 || s.machine.Phase() == epoch.PhaseNotVoting {
+	// Only the certificate of the epoch in which Restart finished shows which earlier votes took effect.
+	isRestartEpoch := s.restartEpoch == s.machine.Position().Epoch
+	if (len(s.pool.entries) == 0 && !isRestartEpoch) || s.machine.Status().Phase == epoch.PhaseNotVoting {
 		state.deadline = epoch.Never
 		return
 	}
@@ -196,7 +198,7 @@ func (s *Service) watchPool() {
 		return
 	}
 	// A proposal wakes the voters itself. One that reached only this voter leaves it stalled.
-	if s.machine.Position().HasProposal && s.machine.Phase() != epoch.PhaseStalled {
+	if s.machine.Position().HasProposal && s.machine.Status().Phase != epoch.PhaseStalled {
 		state.deadline, state.followsWake = now+s.config.Policy.RoundTimeout/2, false
 		return
 	}
@@ -208,10 +210,10 @@ func (s *Service) watchPool() {
 	})
 	state.wakeCount++
 	state.deadline = now + s.config.Policy.RoundTimeout/2<<min(state.wakeCount, maxWakeShift)
-	if len(s.pool.entries) == 0 {
+	if len(s.pool.entries) == 0 && !isRestartEpoch {
 		*state = watchdog{deadline: epoch.Never}
 	}
-	if !hasPending {
+	if !hasPending && !isRestartEpoch {
 		return
 	}
 	request := signing.Encode(s.machine.Position())

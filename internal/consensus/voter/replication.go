@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"errors"
 	"math/bits"
 	"slices"
 	"sync"
@@ -20,16 +19,13 @@ const (
 	replicationDuration = 10 * time.Minute
 	// maxForwardAge is below cacheLifetime, so that no voter gets a change again that it has just expired.
 	maxForwardAge = cacheLifetime / 2
-	// The interval between queries is minQueryInterval, plus queryIntervalPerVoter for each voter, plus the
-	// time since the last new change divided by queryBackoffDivisor.
-	minQueryInterval      = 50 * time.Millisecond
-	queryIntervalPerVoter = 5 * time.Millisecond
-	queryBackoffDivisor   = 16
+	// progressInterval spaces the checks of whether a proposal still waits for copies, and the repeats of failed queries.
+	progressInterval = 250 * time.Millisecond
 )
 
 // replicaState is what a voter knows about the other voters' copies of one change.
 type replicaState struct {
-	// isHeld has each voter's latest answer, and wasSent the voters that this one has sent a copy to.
+	// isHeld has what each voter last answered or announced, and wasSent the voters that this one has sent a copy to.
 	isHeld, wasSent map[signing.PublicKey]bool
 	// startedAt is the start of the replication, and quorumAt the time at which a quorum first held the change.
 	startedAt, quorumAt time.Time
@@ -43,20 +39,20 @@ type replicator struct {
 	network      transport.Network
 	cache        *changeCache
 	roundTimeout time.Duration
-	// queryRequests and forwardRequests wake the two workers. progress is signaled after each round of queries.
+	// queryRequests and forwardRequests wake the two workers. progress is signaled when a proposal may have become possible.
 	queryRequests, forwardRequests, progress chan struct{}
 
 	mutex       sync.Mutex
 	activeUntil time.Time
-	// hasMethods is set for the reachable voters whose release has [MethodQueryChanges]. isQueried marks an open call.
-	hasMethods, isQueried map[signing.PublicKey]bool
+	// isQueried marks an open call.
+	isQueried map[signing.PublicKey]bool
 }
 
 func newReplicator(config Config, cache *changeCache) *replicator {
 	return &replicator{
 		self: config.Key.Public(), ledger: config.Ledger, network: config.Network, cache: cache, roundTimeout: config.Policy.RoundTimeout,
 		queryRequests: make(chan struct{}, 1), forwardRequests: make(chan struct{}, 1), progress: make(chan struct{}, 1),
-		hasMethods: map[signing.PublicKey]bool{config.Key.Public(): true}, isQueried: map[signing.PublicKey]bool{},
+		isQueried: map[signing.PublicKey]bool{},
 	}
 }
 
@@ -70,19 +66,22 @@ func hasQuorum(voters membership.VoterSet, isCounted map[signing.PublicKey]bool)
 	return voterCount >= voters.QuorumSize()
 }
 
-// recordCongestion activates replication for replicationDuration.
+// recordCongestion activates replication for replicationDuration. It forgets the answers, since a voter may have restarted.
 func (r *replicator) recordCongestion() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.activeUntil = time.Now().Add(replicationDuration)
+	for _, cached := range r.cache.listChanges() {
+		r.getReplicas(cached).isHeld = map[signing.PublicKey]bool{r.self: true}
+	}
 	wakeup.Signal(r.queryRequests)
 }
 
-// isEnabled reports whether replication is active, and a quorum of the voters is reachable and supports it.
+// isEnabled reports whether replication is active.
 func (r *replicator) isEnabled() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return time.Now().Before(r.activeUntil) && hasQuorum(r.ledger.Current().Voters, r.hasMethods)
+	return time.Now().Before(r.activeUntil)
 }
 
 // getReplicas starts the replication of cached if necessary. The caller holds r.mutex.
@@ -120,52 +119,58 @@ func (s *replicaState) isMissingAt(voter signing.PublicKey) bool {
 	return hasAnswered && !isHeld
 }
 
-// listForwardedChanges reports isActive=false on a server without a vote.
-func (r *replicator) listForwardedChanges() (changes []*cachedChange, isActive bool) {
+// listForwardedChanges returns nil unless replication is active on a voter.
+func (r *replicator) listForwardedChanges() []*cachedChange {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !time.Now().Before(r.activeUntil) || !slices.Contains(r.ledger.Current().Voters, r.self) {
-		return nil, false
+		return nil
 	}
 	isOld := func(cached *cachedChange) bool { return time.Since(r.getReplicas(cached).startedAt) >= maxForwardAge }
-	return slices.DeleteFunc(r.cache.listChanges(), isOld), true
+	return slices.DeleteFunc(r.cache.listChanges(), isOld)
 }
 
-// queryVoters asks the voters which cached changes they hold, until ctx ends.
+// queryVoters asks each voter about each cached change once, until ctx ends. A query also
+// announces the asker's copies, so a voter that receives one later needs no further query.
 func (r *replicator) queryVoters(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	var requestedAt time.Time
 	var timer <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.queryRequests:
-			requestedAt = time.Now()
 		case <-timer:
 			wakeup.Signal(r.progress)
 		}
-		changes, isActive := r.listForwardedChanges()
-		voters := r.ledger.Current().Voters
-		for _, voter := range voters {
-			if isActive && voter != r.self && r.beginQuery(voter) {
-				calls.Go(func() { r.queryVoter(ctx, voter, changes) })
+		changes := r.listForwardedChanges()
+		for _, voter := range r.ledger.Current().Voters {
+			if len(changes) > 0 && r.network.IsReachable(voter) && r.beginQuery(voter, changes) {
+				calls.Go(func() {
+					r.queryVoter(ctx, voter, changes)
+					r.mutex.Lock()
+					defer r.mutex.Unlock()
+					delete(r.isQueried, voter)
+				})
 			}
 		}
 		if timer = nil; len(changes) > 0 {
-			timer = time.After(minQueryInterval + time.Duration(len(voters))*queryIntervalPerVoter + time.Since(requestedAt)/queryBackoffDivisor)
+			timer = time.After(progressInterval)
 		}
 	}
 }
 
-// beginQuery returns false if a query of voter is open.
-func (r *replicator) beginQuery(voter signing.PublicKey) bool {
+// beginQuery returns false if a query of voter is open, or if voter has answered for all of changes.
+func (r *replicator) beginQuery(voter signing.PublicKey, changes []*cachedChange) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	wasQueried := r.isQueried[voter]
+	isUnknown := func(cached *cachedChange) bool { _, hasAnswered := cached.replicas.isHeld[voter]; return !hasAnswered }
+	if r.isQueried[voter] || !slices.ContainsFunc(changes, isUnknown) {
+		return false
+	}
 	r.isQueried[voter] = true
-	return !wasQueried
+	return true
 }
 
 func (r *replicator) queryVoter(ctx context.Context, voter signing.PublicKey, changes []*cachedChange) {
@@ -176,22 +181,35 @@ func (r *replicator) queryVoter(ctx context.Context, voter signing.PublicKey, ch
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	response, err := r.network.Call(ctx, voter, MethodQueryChanges, signing.Encode(hashes))
-	isReachable := r.network.IsReachable(voter)
+	if err != nil || len(response) != len(changes) {
+		return
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.isQueried, voter)
-	isValid := err == nil && len(response) == len(changes)
-	if _, isRemote := errors.AsType[*transport.RemoteError](err); isRemote || err == nil || !isReachable {
-		r.hasMethods[voter] = isValid
-	}
 	for index, cached := range changes {
-		if isValid {
-			r.recordAnswer(cached, voter, response[index] == 1)
-		} else {
-			delete(cached.replicas.isHeld, voter)
-		}
+		// The voter's announcement may have overtaken its answer.
+		r.recordAnswer(cached, voter, response[index] == 1 || cached.replicas.isHeld[voter])
 	}
 	wakeup.Signal(r.forwardRequests)
+}
+
+// answerQuery returns 1 for each of hashes that is cached, and records that the asker holds it too.
+func (r *replicator) answerQuery(_ context.Context, asker signing.PublicKey, request []byte) ([]byte, error) {
+	hashes, err := signing.Decode[[]signing.Hash](request)
+	if err != nil {
+		return nil, err
+	}
+	isVoter, response := slices.Contains(r.ledger.Current().Voters, asker), make([]byte, len(hashes))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, cached := range r.cache.listChanges() {
+		if index := slices.Index(hashes, cached.hash); index >= 0 {
+			if response[index] = 1; isVoter && time.Now().Before(r.activeUntil) {
+				r.recordAnswer(cached, asker, true)
+			}
+		}
+	}
+	return response, nil
 }
 
 // recordAnswer requires r.mutex.

@@ -65,22 +65,6 @@ func (s *Service) handleSubmitByHash(ctx context.Context, from signing.PublicKey
 	return response, nil
 }
 
-func (s *Service) handleQueryChanges(_ context.Context, _ signing.PublicKey, data []byte) ([]byte, error) {
-	hashes, err := signing.Decode[[]signing.Hash](data)
-	if err != nil {
-		return nil, err
-	}
-	flags := map[signing.Hash]byte{}
-	for _, cached := range s.cache.listChanges() {
-		flags[cached.hash] = 1
-	}
-	response := make([]byte, len(hashes))
-	for index, hash := range hashes {
-		response[index] = flags[hash]
-	}
-	return response, nil
-}
-
 func (s *Service) handleReplicate(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
 	state := s.config.Ledger.Current()
 	if !slices.Contains(state.Voters, from) {

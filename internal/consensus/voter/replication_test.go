@@ -90,7 +90,7 @@ func TestReplicatedChangeIsProposedWithoutItsBytes(t *testing.T) {
 	})
 }
 
-var newMethods = []string{MethodSubmitByHash, MethodQueryChanges, MethodReplicate, MethodCompactProposal}
+var replicationMethods = []string{MethodSubmitByHash, MethodQueryChanges, MethodReplicate, MethodCompactProposal}
 
 func failRequest(context.Context, signing.PublicKey, []byte) ([]byte, error) {
 	return nil, errors.ErrUnsupported
@@ -108,11 +108,11 @@ func TestLargeChangeIsCertifiedWithoutReplication(t *testing.T) {
 		handler    transport.Handler
 		methods    []string
 	}{
-		"two voters of an earlier release":  {2, failRequest, newMethods},
-		"four voters of an earlier release": {4, failRequest, newMethods},
-		"every peer refuses copies":         {6, failRequest, []string{MethodReplicate}},
-		"two voters claim every change":     {2, answerQueries(1), []string{MethodQueryChanges}},
-		"every voter denies every change":   {7, answerQueries(0), []string{MethodQueryChanges}},
+		"two voters that refuse every request":  {2, failRequest, replicationMethods},
+		"four voters that refuse every request": {4, failRequest, replicationMethods},
+		"every peer refuses copies":             {6, failRequest, []string{MethodReplicate}},
+		"two voters claim every change":         {2, answerQueries(1), []string{MethodQueryChanges}},
+		"every voter denies every change":       {7, answerQueries(0), []string{MethodQueryChanges}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			configure := func(serverIndex int, config *Config) {
@@ -229,21 +229,6 @@ func TestOfflineProposersOfALargeChangeAreSkipped(t *testing.T) {
 		c.saveFile(c.findProposer(crashCount), timeout)
 		if count := crashedCount.Load(); count <= crashCount {
 			c.t.Errorf("proposerCount=%d, expected more than crashCount=%d", count, crashCount)
-		}
-	})
-}
-
-func TestReplicationEndsWhenTheQuorumNeedsAnEarlierRelease(t *testing.T) {
-	configure := func(serverIndex int, config *Config) {
-		if serverIndex == 3 {
-			config.Network = replaceHandlers(config.Network, failRequest, newMethods...)
-		}
-	}
-	runCluster(t, 4, 4, configure, func(c *cluster) {
-		c.activateReplication()
-		c.servers[2].stop()
-		for range c.servers {
-			c.submit(0, c.newLargeChange(100), noTimeout)
 		}
 	})
 }

@@ -26,10 +26,7 @@ func (r *replicator) forwardChanges(ctx context.Context) {
 
 // selectTransfer returns the first change that a voter lacks, and its receiver.
 func (r *replicator) selectTransfer() (*cachedChange, signing.PublicKey) {
-	if !r.isEnabled() {
-		return nil, signing.PublicKey{}
-	}
-	changes, _ := r.listForwardedChanges()
+	changes := r.listForwardedChanges()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	voters := r.ledger.Current().Voters
@@ -68,6 +65,7 @@ func (s *replicaState) selectReceiver(voters membership.VoterSet, selfIndex int)
 }
 
 func (r *replicator) sendCopy(ctx context.Context, cached *cachedChange, voter signing.PublicKey) error {
+	r.queryVoter(ctx, voter, []*cachedChange{cached}) // A voter that does not replicate announces no copy.
 	r.mutex.Lock()
 	isHeld := cached.replicas.isHeld[voter]
 	r.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func FuzzRequestsCertifyOnlyTheSignedChange(f *testing.F) {
 		runCluster(t, 1, 2, nil, func(c *cluster) {
 			voter := c.servers[0]
 			for _, handle := range []func(context.Context, signing.PublicKey, []byte) ([]byte, error){
-				voter.handleMessage, voter.handleSubmit, voter.handleWake, voter.handleSubmitByHash, voter.handleQueryChanges, voter.handleReplicate, voter.handleCompactProposal,
+				voter.handleMessage, voter.handleSubmit, voter.handleWake, voter.handleSubmitByHash, voter.replicator.answerQuery, voter.handleReplicate, voter.handleCompactProposal,
 			} {
 				_, _ = handle(c.t.Context(), c.getKey(1), data) // Most inputs are refused.
 			}
@@ -41,8 +42,8 @@ func FuzzRequestsCertifyOnlyTheSignedChange(f *testing.F) {
 			ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 			defer cancel()
 			_, err := voter.Submit(ctx, signed)
-			if state := voter.ledger.Current(); err != nil || state.Header.FileCount != 1 || state.Members.Root() != c.archive.Genesis.Members.Root() {
-				t.Errorf("Submit = %v with header=%+v, expected one file and the first membership", err, state.Header)
+			if state := voter.ledger.Current(); err != nil || state.Header.FileCount != 1 || !slices.Equal(state.Members.Servers, c.archive.Genesis.Members.Servers) {
+				t.Errorf("Submit = %v with header=%+v, expected one file and the first servers", err, state.Header)
 			}
 		})
 	})

@@ -19,8 +19,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -31,8 +33,25 @@ import (
 // StateDirectoryName is the subdirectory of [Config.DataDirectory] that holds the voting state.
 const StateDirectoryName = "voter"
 
+// maxStagedEntryTime is what a proposer may need to commit one staged operation: four times the usual.
+const maxStagedEntryTime = 120 * time.Microsecond
+
 // ErrStopped is returned by calls on a service whose Run has returned.
 var ErrStopped = errors.New("the voter service has stopped")
+
+// Observer learns what the voter may have signed. Its methods are called on the event loop, and do not block.
+type Observer interface {
+	// OnLock is called for each lock that is loaded or synced, before any commit for header is sent.
+	OnLock(header certificate.Header)
+	// OnRestart is called when this voter has finished Restart in epoch, after OnLock for any lock that it
+	// has adopted. It is called with 0 when Restart begins again, and when the server ceases to vote.
+	OnRestart(epoch uint64)
+}
+
+type discardingObserver struct{}
+
+func (discardingObserver) OnLock(certificate.Header) {}
+func (discardingObserver) OnRestart(uint64)          {}
 
 // Config holds the dependencies of a [Service]. Every field from Now on is optional.
 // No callback may block, except Refresh.
@@ -52,6 +71,9 @@ type Config struct {
 	// Ready is closed once the ledger has the newest epoch that peers can prove. Until then the
 	// service neither votes nor judges a change.
 	Ready <-chan struct{}
+	// Anchor names the last lock. The default is that of a new key, in memory.
+	Anchor   *anchor.Store
+	Observer Observer
 	// RequiredEpoch is [epoch.Config.RequiredEpoch].
 	RequiredEpoch uint64
 	// AnchorCertificate, if it has commits, is that of RequiredEpoch. It is sent to AnchorPeers until the ledger has that epoch.
@@ -79,7 +101,7 @@ type Config struct {
 	IsPeerDraining func(key signing.PublicKey) bool
 	// CheckInbound, if set, returns an error while peers cannot dial this server. It then claims no vote.
 	CheckInbound func(ctx context.Context) error
-	// CheckHistory, if set, returns an error while another history may replace the ledger. No change is then accepted.
+	// CheckHistory, if set, returns an error while the server is halted. It then signs nothing and accepts no change.
 	CheckHistory func() error
 	// IsSuperseded, if set, reports whether a recovery has lost header and saved files since. Its certificate is then ignored.
 	IsSuperseded func(header certificate.Header) bool
@@ -96,6 +118,12 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	if c.CheckHistory == nil {
 		c.CheckHistory = func() error { return nil }
+	}
+	if c.Anchor == nil {
+		c.Anchor = anchor.NewInMemory(trustfile.NewAnchor(c.Ledger.Genesis()))
+	}
+	if c.Observer == nil {
+		c.Observer = discardingObserver{}
 	}
 	if c.Now == nil {
 		c.Now = time.Now
@@ -138,6 +166,14 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
+// checkVoting returns an error if the server must sign nothing in epoch.
+func (c Config) checkVoting(epoch uint64) error {
+	if minEpoch := c.Anchor.Get().MinVotingEpoch; epoch < minEpoch {
+		return fmt.Errorf("this server has signed a recovery record, and votes again from epoch=%d, once that record has all its signatures", minEpoch)
+	}
+	return c.CheckHistory()
+}
+
 // Service is a server's voter. Its methods are safe for concurrent use.
 type Service struct {
 	config    Config
@@ -150,7 +186,9 @@ type Service struct {
 	// budgets also bound the messages that wait.
 	events chan func()
 	// enqueued carries the changes of [Service.Enqueue].
-	enqueued      chan *poolEntry
+	enqueued chan *poolEntry
+	// finishedJobs is signaled when a build or a check has ended.
+	finishedJobs  chan struct{}
 	stopped       chan struct{}
 	requestSlots  requestLimiter
 	bulkCheckSlot chan struct{}
@@ -168,10 +206,14 @@ type Service struct {
 	isLoopBlocked atomic.Bool
 
 	// The remaining fields belong to the event loop.
-	machine *epoch.Machine
-	store   *stateStore
-	// unsaved is voting state that could not be synced. Nothing is sent while it is set.
-	unsaved *epoch.State
+	machine     *epoch.Machine
+	store       *stateStore
+	application *application
+	// unsaved and unsavedAnchor could not be synced. Nothing is sent while one is set.
+	unsaved       *epoch.State
+	unsavedAnchor *epoch.Anchor
+	// restartEpoch is the last argument of [Observer.OnRestart].
+	restartEpoch uint64
 	// parent is the certified epoch that the machine builds on.
 	parent       *ledger.State
 	pool         pool
@@ -193,6 +235,7 @@ func New(config Config) (*Service, error) {
 		events: make(chan func()), enqueued: make(chan *poolEntry, maxLocalEntryCount), stopped: make(chan struct{}),
 		requestSlots: newRequestLimiter(), bulkCheckSlot: make(chan struct{}, 1), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
 	}
+	s.application, s.finishedJobs = &application{Service: s}, make(chan struct{}, 1)
 	s.diskFailures.reports = map[signing.PublicKey]diskReport{}
 	s.replicator, s.expansionLimiters = newReplicator(config, &s.cache), map[signing.PublicKey]*rate.Limiter{}
 	s.refusals = newRefusalPolicy(config.Policy.TakeoverDelay)
@@ -206,10 +249,9 @@ func New(config Config) (*Service, error) {
 	s.recordLock(loaded)
 	config.Ledger.SetUnknownVotes(true)
 	s.machine = epoch.New(epoch.Config{
-		Key: s.key, Incarnation: config.Incarnation, Application: application{s}, RequiredEpoch: config.RequiredEpoch,
+		Key: s.key, Incarnation: config.Incarnation, Application: s.application, RequiredEpoch: config.RequiredEpoch, Anchor: config.Anchor.Get().Voting,
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},
 		RoundTimeout: config.Policy.RoundTimeout, EpochInterval: config.Policy.EpochInterval,
-		CommitDelay:    func() time.Duration { return config.Ledger.Leases().ComputeCommitDelay(time.Now()) },
 		IsDisconnected: func(voter signing.PublicKey) bool { return !config.Network.IsReachable(voter) },
 		IsReplicating:  s.replicator.isEnabled,
 	}, loaded)
@@ -229,6 +271,7 @@ func (s *Service) Run(ctx context.Context) error {
 	case <-s.config.Ready:
 	}
 	s.workers.Go(func() { s.claimVotes(ctx) })
+	s.workers.Go(func() { (&witnessSelector{service: s}).run(ctx) })
 	s.workers.Go(func() { s.watchDisk(ctx) })
 	s.workers.Go(func() { s.replicator.queryVoters(ctx) })
 	s.workers.Go(func() { s.replicator.forwardChanges(ctx) })
@@ -238,7 +281,6 @@ func (s *Service) Run(ctx context.Context) error {
 	for {
 		ledgerChanged := s.config.Ledger.Changed()
 		s.followLedger()
-		s.reportUnknownVotes()
 		s.probeProposers()
 		s.watchPool()
 		s.publishStatus()
@@ -256,6 +298,8 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-s.detector.suspicions:
 			event = performTick
 		case <-s.replicator.progress:
+			event = performTick
+		case <-s.finishedJobs:
 			event = performTick
 		case <-timer.C:
 			event = performTick
@@ -296,10 +340,14 @@ func (s *Service) followLedger() {
 		s.refusals.recordMembership(current.Members)
 		s.removeCertifiedChanges(current.Header.Epoch)
 		s.parent, s.watchdog = current, watchdog{deadline: epoch.Never, followsWake: s.watchdog.wakeCount > 0}
+		s.application.reset()
 		s.pool.removeExpired(current.Header.Epoch)
 		s.cache.removeIf(func(cached *cachedChange) bool { return time.Since(cached.addedAt) > cacheLifetime })
 		s.pool.removeIf(func(entry *poolEntry) bool { return entry.isLocal && s.isRejected(entry) })
-		s.perform(s.machine.Advance(s.getElapsed(), current.Header.Epoch, current.Voters, age))
+		s.perform(s.machine.Advance(s.getElapsed(), epoch.Parent{
+			Epoch: current.Header.Epoch, Voters: current.Voters, Witnesses: current.Members.Witnesses, Age: age,
+			MaxBuildTime: time.Duration(current.Header.StagedCount) * maxStagedEntryTime,
+		}))
 		if s.pool.hasLocalEntry() {
 			s.wake()
 		} else {

@@ -1,10 +1,13 @@
 package voter
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -18,7 +21,7 @@ type Status struct {
 	IsStalled bool `json:"stalled"`
 	// Explanation says what this server waits for, in one sentence.
 	Explanation string `json:"explanation"`
-	// MissingVoters lists, during a stall, the voters that this server has not heard from.
+	// MissingVoters lists, during a stall, the voters and witnesses that this server has not heard from.
 	// On a server that does not vote, it lists those that are unreachable or unverified.
 	MissingVoters []signing.PublicKey `json:"missing_voters,omitempty"`
 	// FailedVoters lists the voters for which [Service.HasDiskFailure] is true.
@@ -42,10 +45,17 @@ func (b *statusBoard) setSaveError(err error) (isChanged bool) {
 	return isChanged
 }
 
+// handlePosition serves [MethodPosition]. It fails while the server cannot save a lock.
+func (b *statusBoard) handlePosition(context.Context, signing.PublicKey, []byte) ([]byte, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return signing.Encode(epoch.Position{Epoch: b.status.Epoch, Round: b.status.Round}), b.saveError
+}
+
 func (s *Service) publishStatus() {
 	position := s.machine.Position()
 	status := Status{
-		Epoch: position.Epoch, Round: position.Round, Phase: s.machine.Phase(),
+		Epoch: position.Epoch, Round: position.Round, Phase: s.machine.Status().Phase,
 		MissingVoters: s.machine.ListMissingVoters(), PendingCount: len(s.pool.entries),
 	}
 	s.status.mutex.Lock()
@@ -65,10 +75,17 @@ func (s *Service) Status() Status {
 		}
 	}
 	isOverdue := s.config.Now().Sub(state.Header.Time()) > 2*s.config.Policy.EpochInterval
-	describeQuorum := func() string {
-		return fmt.Sprintf("%d of %d voters are present, and %d are needed", len(state.Voters)-len(status.MissingVoters), len(state.Voters), state.Voters.QuorumSize())
+	// A voter that has answered may have stopped since.
+	status.MissingVoters = slices.Clone(status.MissingVoters)
+	for _, key := range slices.Concat(state.Voters, state.Members.Witnesses) {
+		serverIndex, _ := state.Members.FindServer(key)
+		isDown := s.isSuspected(state.Members, key) || (status.Phase == epoch.PhaseNotVoting && s.config.UnverifiedFor(serverIndex) > 0)
+		if isDown && status.Phase != epoch.PhaseIdle && status.Phase != epoch.PhaseVoting && !slices.Contains(status.MissingVoters, key) {
+			status.MissingVoters = append(status.MissingVoters, key)
+		}
 	}
-	switch historyError := s.config.CheckHistory(); {
+	describeQuorum := func() string { return describeQuorum(state.Members, status.MissingVoters) }
+	switch historyError := s.config.checkVoting(state.Header.Epoch + 1); {
 	case status.Phase == "":
 		status.Epoch, status.Phase = state.Header.Epoch+1, epoch.PhaseRestarting
 		status.Explanation = "this server has restarted and votes once it has the newest epoch"
@@ -76,8 +93,11 @@ func (s *Service) Status() Status {
 		status.IsStalled, status.Explanation = true, "this server cannot save its voting state: "+saveError.Error()
 	case historyError != nil:
 		status.IsStalled, status.Explanation = true, historyError.Error()
+	case status.Phase == epoch.PhaseIncomplete:
+		status.IsStalled = true
+		status.Explanation = "too few voters still have the anchor and the data directory that they last voted with; start the others, or run `mirrormesh recover`"
 	case status.Phase == epoch.PhaseRestarting:
-		status.IsStalled = len(state.Voters)-len(status.MissingVoters) < state.Voters.QuorumSize()
+		status.IsStalled = ComputeQuorumMargin(state.Members, status.MissingVoters) < 0
 		status.Explanation = "this server has restarted and votes once a quorum has answered it: " + describeQuorum()
 	case status.Phase == epoch.PhaseStalled:
 		status.IsStalled, status.Explanation = true, fmt.Sprintf("round %d has no quorum: %s", status.Round, describeQuorum())
@@ -86,12 +106,30 @@ func (s *Service) Status() Status {
 	case status.Phase == epoch.PhaseIdle:
 		status.Explanation = "no change is pending at this voter"
 	default:
-		for _, voter := range state.Voters {
-			if serverIndex, _ := state.Members.FindServer(voter); s.isSuspected(state.Members, voter) || s.config.UnverifiedFor(serverIndex) > 0 {
-				status.MissingVoters = append(status.MissingVoters, voter)
-			}
-		}
 		status.IsStalled, status.Explanation = isOverdue, "this server does not vote; as far as it can tell, "+describeQuorum()
 	}
 	return status
+}
+
+func countPresent(servers, missing []signing.PublicKey) int {
+	return len(slices.DeleteFunc(slices.Clone(servers), func(key signing.PublicKey) bool { return slices.Contains(missing, key) }))
+}
+
+// ComputeQuorumMargin returns how many more voters, or witnesses of a sole voter, may be missing before saving stops.
+func ComputeQuorumMargin(members *membership.Membership, missing []signing.PublicKey) int {
+	margin := countPresent(members.VoterSet(), missing) - members.VoterSet().QuorumSize()
+	if len(members.Witnesses) > 0 {
+		margin += min(0, countPresent(members.Witnesses, missing)-members.CountRequiredWitnesses())
+	}
+	return margin
+}
+
+func describeQuorum(members *membership.Membership, missing []signing.PublicKey) string {
+	voters := members.VoterSet()
+	text := fmt.Sprintf("%d of %d voters are present, and %d are needed", countPresent(voters, missing), len(voters), voters.QuorumSize())
+	if len(members.Witnesses) > 0 {
+		text += fmt.Sprintf("; %d of %d witnesses are present, and %d are needed (start them, or run `mirrormesh recover` if they are lost)",
+			countPresent(members.Witnesses, missing), len(members.Witnesses), members.CountRequiredWitnesses())
+	}
+	return text
 }

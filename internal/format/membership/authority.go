@@ -167,6 +167,8 @@ func (s signerSet) authorize(m *Membership, change Change, operator Operator) er
 		return s.requireKey("operator", operator.Key)
 	case ClaimVote:
 		return s.requireKey("server", change.Keys[0])
+	case SetWitnesses:
+		return s.requireSoleVoter(m)
 	case SetAdmins:
 		return errors.Join(s.requireAdmins(m), s.requireThreshold("new admin", change.Keys, change.Threshold))
 	case ReinstateOperator, AddPublisher, UpdatePublisher, RevokePublisher, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy:

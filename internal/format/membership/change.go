@@ -144,6 +144,8 @@ func (c Change) Subject() string {
 		return "operator " + c.Operator
 	case (c.Kind == AddPublisher || c.Kind == RevokePublisher) && len(c.Keys) > 0:
 		return "publisher " + c.Keys[0].String()
+	case c.Kind == SetWitnesses:
+		return "witnesses"
 	default:
 		return "admins"
 	}

@@ -157,6 +157,7 @@ func (m *Membership) clone() *Membership {
 		Servers: slices.Clone(m.Servers), Purges: slices.Clip(m.Purges),
 		VoterChangeCount: m.VoterChangeCount, FirstCountedEpoch: m.FirstCountedEpoch, BaseEpochs: m.BaseEpochs,
 		Format: m.Format, Regions: m.Regions, Address: m.Address, PolicySettings: m.PolicySettings,
+		Witnesses: m.Witnesses, WitnessRevision: m.WitnessRevision,
 		CancelledLastValidEpoch: m.CancelledLastValidEpoch,
 	}
 }
@@ -191,6 +192,9 @@ func (e *Editor) edit(modify func(*Membership) error) error {
 	if changedCount > max(1, len(e.parent.VoterSet())/10) {
 		return ErrVoterChangeLimit
 	}
+	if validateWitnesses(next) != nil {
+		next.Witnesses = nil
+	}
 	e.current = next
 	return nil
 }
@@ -199,7 +203,7 @@ func (e *Editor) edit(modify func(*Membership) error) error {
 func validateShape(change Change) error {
 	needsOperator, needsOneKey := false, false
 	switch change.Kind {
-	case AdmitOperator, SetAdmins, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy:
+	case AdmitOperator, SetAdmins, PurgeObjects, UpgradeFormat, SetRegions, SetAddress, SetPolicy, SetWitnesses:
 	case AddPublisher, UpdatePublisher, RevokePublisher:
 		needsOneKey = true
 	case RotateOperatorKey, ClaimVote:

@@ -15,6 +15,8 @@ func (m *Membership) HasEffect(change Change) bool {
 		return ok && m.Operators[index].matchesAdmission(change.Admission) && m.hasServers(index, change.Admission.Servers)
 	case SetAdmins:
 		return m.AdminRevision > change.Revision && slices.Equal(m.Admins, change.Keys) && m.AdminThreshold == change.Threshold
+	case SetWitnesses:
+		return m.WitnessRevision > change.Revision && slices.Equal(m.Witnesses, change.Keys)
 	case UpgradeFormat:
 		return m.HasFormat(change.Format)
 	case SetRegions:

@@ -121,6 +121,10 @@ type Membership struct {
 	CancelledLastValidEpoch uint64 `cbor:"12,keyasint,omitempty"`
 	// BaseEpochs has one element for each recovery.
 	BaseEpochs BaseEpochs `cbor:"30,keyasint,omitempty"`
+	// Witnesses store the locks of a sole voter, from format 4. A change that makes the list invalid empties it.
+	Witnesses []signing.PublicKey `cbor:"35,keyasint,omitempty"`
+	// WitnessRevision counts the changes of kind [SetWitnesses], so each applies once.
+	WitnessRevision uint64 `cbor:"36,keyasint,omitempty"`
 
 	deriveOnce sync.Once
 	derived    derivedIndexes

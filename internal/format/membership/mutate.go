@@ -30,6 +30,8 @@ func (m *Membership) applyToArchive(change Change, epoch uint64) error {
 	switch change.Kind {
 	case AdmitOperator:
 		return m.admitOperator(*change.Admission)
+	case SetWitnesses:
+		return m.setWitnesses(change)
 	case SetAdmins:
 		return m.setAdmins(change.Keys, change.Threshold)
 	case UpgradeFormat:

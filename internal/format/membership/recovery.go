@@ -85,5 +85,6 @@ func Recover(base *Membership, baseEpoch, firstEpoch uint64, removedServers []si
 	// Every chain across a recovery lists it as a transition.
 	next.VoterChangeCount, next.FirstCountedEpoch = next.VoterChangeCount+1, cmp.Or(next.FirstCountedEpoch, firstEpoch)
 	next.BaseEpochs = append(slices.Clip(base.BaseEpochs), baseEpoch)
+	next.Witnesses = nil // They may be lost, and the voter appoints those that run.
 	return next, nil
 }

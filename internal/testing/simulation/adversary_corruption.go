@@ -43,8 +43,8 @@ func (a *adversary) replayCorrupted(message *epoch.Message) {
 		return
 	}
 	from, to := w.archive.serverIndexes[voters[chooseOption(w.random, ownVoters...)]], w.archive.serverIndexes[chooseOption(w.random, voters...)]
-	if message.Vote != nil && w.drawChance(0.1) { // Honest voters rarely send a witness.
-		message = &epoch.Message{Kind: epoch.KindWitness, Epoch: message.Epoch, Round: message.Round, Observed: message.Vote}
+	if message.Vote != nil && w.drawChance(0.1) { // Honest voters rarely forward a vote.
+		message = &epoch.Message{Kind: epoch.KindObserved, Epoch: message.Epoch, Round: message.Round, Observed: message.Vote}
 	}
 	if !a.ownsServer(to) {
 		w.send(from, to, a.corruptMessage(from, message))

@@ -17,6 +17,8 @@ type disk struct {
 	// epoch is the newest epoch in the ledger.
 	epoch uint64
 	state epoch.State
+	// anchor is outside the data directory, so only a snapshot of the whole machine restores it with the rest.
+	anchor epoch.Anchor
 }
 
 // process drives one [epoch.Machine] as package voter does, and is its application.
@@ -37,13 +39,13 @@ type process struct {
 	monotonicOffset, wallOffset time.Duration
 	// wronglySuspected has a bit for each server that is suspected whether or not it runs.
 	wronglySuspected uint64
+	// jobs holds when each build or check ends. The key is the header's hash, or for a build its round.
+	jobs map[signing.Hash]time.Duration
 	// signedVotes holds the votes signed in the current step.
 	signedVotes []certificate.Vote
 
 	// hasLostState is set from the loss of a disk until the certificate after Restart.
 	hasLostState bool
-	// restartEpoch is the epoch in which Restart finished, or 0.
-	restartEpoch uint64
 	isCloned     bool
 	// isRetired marks the second copy of a key after it has been switched off.
 	isRetired bool
@@ -64,9 +66,9 @@ func (p *process) start() {
 	if w.scenario.hasWrongSuspicion {
 		p.wronglySuspected = w.random.Uint64() & w.random.Uint64()
 	}
-	p.pausedUntil, p.timerAt, p.restartEpoch = 0, epoch.Never, 0
+	p.pausedUntil, p.timerAt = 0, epoch.Never
 	p.machine = epoch.New(epoch.Config{
-		Key: p.key, Incarnation: incarnation, Signatures: p, Application: p, RequiredEpoch: p.anchorEpoch,
+		Key: p.key, Incarnation: incarnation, Signatures: p, Application: p, RequiredEpoch: p.anchorEpoch, Anchor: p.disk.anchor,
 		RoundTimeout: roundTimeout, EpochInterval: w.scenario.epochInterval,
 		IsDisconnected: p.isDisconnected, IsReplicating: func() bool { return p.disk.epoch%3 == 2 },
 	}, p.disk.state)
@@ -80,7 +82,11 @@ func (p *process) start() {
 func (p *process) advance(age time.Duration) {
 	p.world.trace("advance: server %d has epoch %d", p.serverIndex, p.disk.epoch)
 	p.saveAnchor()
-	p.perform(p.machine.Advance(p.getTime(), p.disk.epoch, p.world.chain[p.disk.epoch].state.voters, age))
+	state := p.world.chain[p.disk.epoch].state
+	p.jobs = map[signing.Hash]time.Duration{}
+	p.perform(p.machine.Advance(p.getTime(), epoch.Parent{
+		Epoch: p.disk.epoch, Voters: state.voters, Witnesses: state.Members.Witnesses, Age: age, MaxBuildTime: p.world.scenario.maxWorkTime,
+	}))
 }
 
 // runStep runs step now, or when a pause ends, or never if the process is down.
@@ -134,10 +140,21 @@ func (p *process) perform(effects epoch.Effects) {
 	}
 	if effects.State != nil {
 		p.disk.state = *effects.State
-		p.backups = append(p.backups, p.disk)
 		if w.Trace != nil {
 			w.trace("save: server %d: position=%+v lockRank=%d", p.serverIndex, p.machine.Position(), effects.State.Lock.Rank())
 		}
+	}
+	if isCrashing && effects.Anchor != nil && w.drawChance(0.3) {
+		w.record("crash before the anchor", p.serverIndex)
+		w.checkSentVotes(p, effects.Messages)
+		w.crash(p)
+		return
+	}
+	if effects.Anchor != nil {
+		p.disk.anchor = *effects.Anchor
+	}
+	if effects.State != nil || effects.Anchor != nil {
+		p.backups = append(p.backups, p.disk)
 	}
 	for _, vote := range signedVotes {
 		w.checkVote(p, vote)
@@ -193,12 +210,7 @@ func (p *process) armTimer() {
 // trackRecovery ends the fault of a lost disk once Restart has finished in some epoch and the
 // process has gone on to a later one without having to repeat it.
 func (p *process) trackRecovery() {
-	switch phase, position := p.machine.Phase(), p.machine.Position(); {
-	case phase == epoch.PhaseRestarting || phase == epoch.PhaseNotVoting:
-		p.restartEpoch = 0
-	case p.restartEpoch == 0:
-		p.restartEpoch = position.Epoch
-	case position.Epoch > p.restartEpoch:
+	if restartEpoch := p.machine.Status().RestartEpoch; restartEpoch != 0 && p.machine.Position().Epoch > restartEpoch {
 		p.hasLostState = false
 	}
 }
@@ -228,16 +240,50 @@ func (p *process) commit(decision epoch.Decision) {
 	}
 }
 
+// runJob returns [epoch.ErrPending] until the scenario's CPU time has passed since its first call with key.
+func (p *process) runJob(key signing.Hash, changeSet []byte) error {
+	w := p.world
+	if w.scenario.maxWorkTime == 0 || changeSet[0] == 0 {
+		return nil
+	}
+	endsAt, isStarted := p.jobs[key]
+	if !isStarted {
+		// The slowest server needs four times as long as the quickest.
+		endsAt = w.now + w.scenario.maxWorkTime/4 + w.drawDuration(w.scenario.maxWorkTime*3/4)
+		p.jobs[key] = endsAt
+		w.record("slow build or check", p.serverIndex)
+		w.runAfter(endsAt-w.now, p.tick)
+	}
+	if w.now < endsAt {
+		return epoch.ErrPending
+	}
+	delete(p.jobs, key)
+	return nil
+}
+
 // BuildProposal implements [epoch.Application].
-func (p *process) BuildProposal(allowEmpty bool, _ int) (certificate.Header, []byte, bool) {
-	return p.world.buildProposal(p.world.chain[p.disk.epoch], p.serverIndex, (p.world.now + p.wallOffset).Milliseconds(), allowEmpty)
+func (p *process) BuildProposal(allowEmpty bool, _ int) (certificate.Header, []byte, error) {
+	header, changeSet, ok := p.world.buildProposal(p.world.chain[p.disk.epoch], p.serverIndex, (p.world.now + p.wallOffset).Milliseconds(), allowEmpty)
+	if !ok {
+		return header, nil, epoch.ErrNoProposal
+	}
+	return header, changeSet, p.runJob(signing.Hash{0: byte(p.machine.Position().Round)}, changeSet)
 }
 
 // CheckProposal implements [epoch.Application].
 func (p *process) CheckProposal(header certificate.Header, changeSet []byte) error {
 	_, err := p.world.verifyProposal(p.world.chain[p.disk.epoch], header, changeSet)
-	return err
+	if err != nil {
+		return err
+	}
+	return p.runJob(header.Hash(), changeSet)
 }
+
+// IsExcluded implements [epoch.Application]. The schedules with witnesses have no Byzantine server.
+func (p *process) IsExcluded(signing.PublicKey) bool { return false }
+
+// IsHalted implements [epoch.Application].
+func (p *process) IsHalted() bool { return false }
 
 // IsTimely implements [epoch.Application].
 func (p *process) IsTimely(header certificate.Header) bool {

@@ -22,6 +22,8 @@ type scenario struct {
 	epochInterval, faultDuration, faultInterval time.Duration
 	maxDelay                                    time.Duration
 	lossRate, duplicationRate, stragglerRate    float64
+	// maxWorkTime bounds the CPU time of building or checking a proposal with changes. It outlasts the faults, as maxDelay does.
+	maxWorkTime time.Duration
 	// crashRate is the probability of a crash within a step that signs or saves.
 	crashRate float64
 	faults    []faultKind

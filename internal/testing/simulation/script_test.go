@@ -144,7 +144,7 @@ func TestRestartAsksTwice(t *testing.T) {
 	c.receive(a.serverIndex, &epoch.Message{Kind: epoch.KindPosition, Epoch: parentEpoch + 1, Round: 2, Entry: entry})
 	c.wake()
 	s.runFor(5 * time.Second)
-	if position, phase := c.machine.Position(), c.machine.Phase(); position.Round != 2 || phase != epoch.PhaseRestarting {
+	if position, phase := c.machine.Position(), c.machine.Status().Phase; position.Round != 2 || phase != epoch.PhaseRestarting {
 		t.Fatalf("C is at %+v in phase %q, expected round 2 and an unfinished Restart", position, phase)
 	}
 	s.finish()
@@ -180,13 +180,13 @@ func TestRestartRepeatsAfterAVoterChange(t *testing.T) {
 	})
 	s.runFor(100 * time.Millisecond)
 	s.restartWithBackup(a, parentEpoch)
-	s.waitUntil("A has finished Restart among the old voters", func() bool { return a.machine.Phase() != epoch.PhaseRestarting })
+	s.waitUntil("A has finished Restart among the old voters", func() bool { return a.machine.Status().Phase != epoch.PhaseRestarting })
 
 	s.setDropFilter(func(_, to *process, message *epoch.Message) bool { return to != a || message != catchUpMessage })
 	s.waitUntil("A has caught up", func() bool { return a.disk.epoch == s.getNewestEpoch() })
 	s.runFor(time.Second)
-	if a.machine.Phase() != epoch.PhaseRestarting {
-		t.Fatalf("A is in phase %q, expected a second Restart", a.machine.Phase())
+	if a.machine.Status().Phase != epoch.PhaseRestarting {
+		t.Fatalf("A is in phase %q, expected a second Restart", a.machine.Status().Phase)
 	}
 	s.finish()
 }
@@ -217,7 +217,7 @@ func TestRestartAbstainsBeyondTheHighestPosition(t *testing.T) {
 			return message.Kind == epoch.KindDecision || message.Kind == epoch.KindTimeout || isNextEpoch && from == first
 		})
 		s.restartWithBackup(second, parentEpoch)
-		s.waitUntil("it has finished Restart", func() bool { return second.machine.Phase() != epoch.PhaseRestarting })
+		s.waitUntil("it has finished Restart", func() bool { return second.machine.Status().Phase != epoch.PhaseRestarting })
 		if actual := second.machine.Position(); actual.Epoch != parentEpoch+1 || actual.Round != 0 {
 			t.Fatalf("Restart ended at %+v, expected round 0 of epoch %d", actual, parentEpoch+1)
 		}
@@ -238,8 +238,8 @@ func TestRestartOutlastsLostChangeSets(t *testing.T) {
 	s.waitUntil("the proposer is locked", func() bool { return s.hasSigned(proposer, certificate.Commit, s.getNewestEpoch()+1, 0) })
 	s.stop(restarted)
 	s.runFor(10 * time.Second)
-	if restarted.machine.Phase() != epoch.PhaseRestarting {
-		t.Fatalf("phase=%q, expected Restart to wait for the change set", restarted.machine.Phase())
+	if restarted.machine.Status().Phase != epoch.PhaseRestarting {
+		t.Fatalf("phase=%q, expected Restart to wait for the change set", restarted.machine.Status().Phase)
 	}
 	s.finish()
 }

@@ -98,7 +98,7 @@ func TestEpochSchedulesAreSafeAndLive(t *testing.T) {
 
 func TestCorruptionSchedulesAreSafeAndLive(t *testing.T) {
 	var expectedCounters []string
-	for kind := epoch.KindProposal; kind <= epoch.KindWitness; kind++ {
+	for kind := epoch.KindProposal; kind <= epoch.KindObserved; kind++ {
 		for _, field := range reflect.VisibleFields(reflect.TypeFor[epoch.Message]()) {
 			expectedCounters = append(expectedCounters, formatCorruptionCounter(kind, field.Name))
 		}
