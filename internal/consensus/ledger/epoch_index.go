@@ -35,7 +35,7 @@ type changeList struct {
 }
 
 func newChangeList(l *Ledger, update *indexUpdate, pages manifest.PageSource) *changeList {
-	indexedCount := int(update.base.FileCount)
+	indexedCount := int(update.base.FileCount + update.base.StagedCount)
 	return &changeList{ledger: l, update: update, pages: pages, maxCount: min(l.maxIncrementalEntryCount, max(minIncrementalEntryCount, indexedCount/rebuildSpeedup))}
 }
 
@@ -44,6 +44,9 @@ func listResultChanges(l *Ledger, update *indexUpdate, result *changeset.Result)
 	added := manifest.PageSet{}
 	added.Add(result.NewPages...)
 	changes := newChangeList(l, update, layeredPages{added, l.pages})
+	if result.EndsStage {
+		return changes, changes.addAll()
+	}
 	changes.entries, changes.maxCount = slices.Clip(result.Entries), math.MaxInt // The size of a set bounds them.
 	return changes, changes.addStaged()
 }
@@ -70,7 +73,7 @@ func (c *changeList) addAll() error {
 // That record has no effect while the index has the object.
 func (c *changeList) addStaged() error {
 	base, target := c.update.base, c.update.target
-	if base.TableRoot == target.TableRoot {
+	if base.StagedCount+target.StagedCount == 0 {
 		return nil
 	}
 	tree, table := manifest.Tree{Root: target.ManifestRoot, Source: c.pages}, manifest.Table{Root: target.TableRoot, Source: c.pages}

@@ -301,6 +301,6 @@ func (l *Ledger) Pages() manifest.PageSource { return l.pages }
 func (l *Ledger) newRules(state *State) changeset.State {
 	return changeset.State{
 		ArchiveID: l.archiveID, Policy: state.Members.ResolvePolicy(l.genesis.Policy), Header: state.Header, Members: state.Members,
-		Ancestors: state.ancestors, Tree: state.Tree, Table: state.Table, Objects: objectIndex{l},
+		Ancestors: state.ancestors, Tree: state.Tree, Table: state.Table, Objects: objectIndex{l}, Pages: pageSpill{l, state.Header.Epoch + 1},
 	}
 }

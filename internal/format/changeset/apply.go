@@ -40,6 +40,8 @@ type State struct {
 	Tree      manifest.Tree
 	Table     manifest.Table
 	Objects   ObjectIndex
+	// Pages is needed only if the table has a stage.
+	Pages PageStore
 }
 
 // Result is the epoch that a set produces.
@@ -49,6 +51,9 @@ type Result struct {
 	Members *membership.Membership
 	// Entries are the added and changed manifest entries.
 	Entries []manifest.Entry
+	// EndsStage is set if a stage was committed, discarded or expired. Entries then lacks those of
+	// the stage, and NewPages those that State.Pages has received.
+	EndsStage bool
 	// NewPages and ObsoletePages are those of [manifest.Delta], for the manifest and the table.
 	NewPages      []*manifest.Page
 	ObsoletePages []signing.Hash
@@ -159,15 +164,26 @@ func matchResult(header certificate.Header, result *Result) (*Result, error) {
 type writeSet struct {
 	entries []manifest.Entry
 	rows    []manifest.Row
+	batches []stagedBatch
+	// stageEnd, if not nil, is that of the set's only change.
+	stageEnd *stageEnd
 }
 
 // addPublication adds the effect of change, which has publication, on state. It judges nothing.
 func (w *writeSet) addPublication(state State, change *FileChange, publication Publication) error {
-	entries, err := state.appendEntries(w.entries, publication.Operations, change.Publication.Signer)
-	if err != nil {
-		return err
+	switch signer, stage := change.Publication.Signer, publication.Stage; {
+	case stage.endsStage():
+		w.stageEnd = &stageEnd{StageID{signer, stage.Name}, stage.Action == StageCommit}
+	case stage != nil:
+		w.batches = append(w.batches, stagedBatch{StageID{signer, stage.Name}, publication})
+	default:
+		entries, err := state.appendEntries(w.entries, publication.Operations, signer)
+		if err != nil {
+			return err
+		}
+		w.entries = entries
 	}
-	w.entries, w.rows = entries, state.appendFenceRows(w.rows, change, publication)
+	w.rows = state.appendFenceRows(w.rows, change, publication)
 	return nil
 }
 
@@ -199,10 +215,18 @@ func (s *selection) addFiles(change *FileChange) (Publication, error) {
 	if s.hasPublication[hash] {
 		return Publication{}, newRejection(CodeDeferred, "", "the set has the publication with another base epoch or other receipts")
 	}
+	if publication.Stage.endsStage() && len(s.accepted) > 0 {
+		return Publication{}, newRejection(CodeDeferred, "", "the end of a stage must be the only change of its set")
+	}
+	if publication.Stage != nil && publication.Stage.Action == StageCommit {
+		if err := checkCommit(s.state, change, publication.Stage); err != nil {
+			return Publication{}, err
+		}
+	}
 	if err := s.preconditions.checkPublication(publication); err != nil {
 		return Publication{}, err
 	}
-	if err := s.footprint.merge(publication.Operations); err != nil {
+	if err := s.footprint.mergePublication(publication); err != nil {
 		return Publication{}, err
 	}
 	s.preconditions.addPublication(publication)
@@ -215,7 +239,7 @@ func (s *selection) add(member candidate) error {
 	if err := member.checkShape(); err != nil {
 		return err
 	}
-	if len(s.accepted) == MaxChangeCount || s.byteCount+member.byteCount > MaxChangeBytes {
+	if len(s.accepted) == MaxChangeCount || s.byteCount+member.byteCount > MaxChangeBytes || s.written.stageEnd != nil {
 		return newRejection(CodeDeferred, "", "the set is full: changeCount=%d length=%d bytes", len(s.accepted), s.byteCount)
 	}
 	if member.Files != nil {
@@ -269,9 +293,8 @@ func (s State) build(candidates []candidate, unixMilli int64, pendingEditor *mem
 }
 
 func (s State) computeResult(sorted []candidate, written writeSet, members *membership.Membership, unixMilli int64) (*Result, error) {
-	entries := written.entries
-	rows, err := s.appendExpiredRows(written.rows)
-	if err != nil {
+	var err error
+	if written.rows, err = s.appendExpiredRows(written.rows); err != nil {
 		return nil, err
 	}
 	for _, member := range sorted {
@@ -279,32 +302,23 @@ func (s State) computeResult(sorted []candidate, written writeSet, members *memb
 		if err != nil {
 			return nil, err
 		}
-		entries, members = append(entries, purged...), applyCancellation(members, member.Change)
+		written.entries, members = append(written.entries, purged...), applyCancellation(members, member.Change)
 	}
-	for index := range entries {
-		if entry := &entries[index]; entry.AddedEpoch == s.nextEpoch() && entry.AddedBy != 0 {
-			entry.AddedUnix = unixMilli / 1000
-		}
-	}
-	delta, err := s.Tree.Update(entries)
-	if err != nil {
-		return nil, err
-	}
-	tableDelta, err := s.Table.Update(rows)
+	next, err := computeNextTrees(s, written, unixMilli)
 	if err != nil {
 		return nil, err
 	}
 	result := &Result{
-		Set: make(Set, len(sorted)), Members: members, Entries: entries,
-		NewPages: append(delta.NewPages, tableDelta.NewPages...), ObsoletePages: append(delta.ObsoletePages, tableDelta.ObsoletePages...),
+		Set: make(Set, len(sorted)), Members: members, Entries: written.entries,
+		EndsStage: next.isSpilled, NewPages: next.newPages, ObsoletePages: next.obsoletePages,
 	}
 	for index, member := range sorted {
 		result.Set[index] = member.Change
 	}
 	result.Header = certificate.Header{
-		Epoch: s.nextEpoch(), ParentHash: s.Header.Hash(), ManifestRoot: delta.Root, MembershipRoot: members.Root(),
+		Epoch: s.nextEpoch(), ParentHash: s.Header.Hash(), ManifestRoot: next.tree.Root, MembershipRoot: members.Root(),
 		VoterSetHash: s.Header.NextVoterSetHash, NextVoterSetHash: members.VoterSet().Hash(), ChangeSetHash: hashCandidates(sorted),
-		UnixMilli: unixMilli, FileCount: delta.Summary.FileCount, ByteCount: delta.Summary.ByteCount, TableRoot: tableDelta.Root,
+		UnixMilli: unixMilli, FileCount: next.summary.FileCount, ByteCount: next.summary.ByteCount, TableRoot: next.table.Root, StagedCount: next.stagedCount,
 	}
 	result.Header = certificate.AddAncestry(result.Header, s.Header, s.Ancestors.ComputeChildRoot(s.Header), members)
 	return result, nil

@@ -77,5 +77,10 @@ func (c *FileChange) decodePublication() (Publication, error) {
 			return Publication{}, newRejection(CodeInvalid, "", "operation %d (path %.200q): %v", index, operation.Path, err)
 		}
 	}
+	if publication.Stage != nil {
+		if err := validateStageChange(publication); err != nil {
+			return Publication{}, newRejection(CodeInvalid, "", "stage %.200q: %v", publication.Stage.Name, err)
+		}
+	}
 	return publication, nil
 }

@@ -1,6 +1,7 @@
 package changeset
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"strings"
@@ -43,7 +44,13 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 	if err := s.verifyReceipts(receipts, operations); err != nil {
 		return Publication{}, err
 	}
-	return publication, s.checkAdditions(operations, known)
+	if err := checkDescriptions(operations, known); err != nil {
+		return Publication{}, err
+	}
+	if publication.Stage != nil { // The commit judges the paths, since another batch may delete what is in their way.
+		return publication, checkStageLimits(s, StageID{change.Publication.Signer, publication.Stage.Name}, publication)
+	}
+	return publication, s.checkAdditions(operations)
 }
 
 func (s State) checkPublisher(change *FileChange) error {
@@ -149,8 +156,8 @@ func (s State) findKnownObjects(operations []Operation) (map[content.Object]Know
 	return known, err
 }
 
-// checkAdditions checks each new path against the directory structure, and each object against the known one.
-func (s State) checkAdditions(operations []Operation, known map[content.Object]KnownObject) error {
+// checkAdditions checks each new path against the directory structure.
+func (s State) checkAdditions(operations []Operation) error {
 	checkedDirectories, isDeleted := map[string]bool{}, map[string]bool{}
 	for _, operation := range operations {
 		if operation.Kind == Delete && s.Members.HasFormat(3) {
@@ -159,10 +166,17 @@ func (s State) checkAdditions(operations []Operation, known map[content.Object]K
 	}
 	for _, operation := range operations {
 		if operation.Kind == Add {
-			if err := s.checkNewPath(operation.Path, checkedDirectories, isDeleted); err != nil {
+			if err := s.checkNewPath(operation.Path, checkedDirectories, func(entry manifest.Entry) (bool, error) { return isDeleted[entry.Path], nil }); err != nil {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// checkDescriptions checks each object against the known one.
+func checkDescriptions(operations []Operation, known map[content.Object]KnownObject) error {
+	for _, operation := range operations {
 		if other, ok := known[operation.Object]; ok && other.Object != operation.Object {
 			return newRejection(CodeDescription, operation.Path, "%s", describeMismatch(operation.Object, other.Object))
 		}
@@ -170,17 +184,17 @@ func (s State) checkAdditions(operations []Operation, known map[content.Object]K
 	return nil
 }
 
-// checkNewPath ignores the files in isDeleted, which end in the epoch that adds path.
-func (s State) checkNewPath(path string, checkedDirectories, isDeleted map[string]bool) error {
-	isDirectory := false
+// checkNewPath ignores the live files that isDeleted selects, which end in the epoch that adds path.
+func (s State) checkNewPath(path string, checkedDirectories map[string]bool, isDeleted func(manifest.Entry) (bool, error)) error {
+	isFree, lookupErr := true, error(nil)
 	err := s.Tree.ScanLive(path+"/", manifest.Key{}, manifest.NewestEpoch, func(entry manifest.Entry) bool {
-		isDirectory = !isDeleted[entry.Path]
-		return !isDirectory
+		isFree, lookupErr = isDeleted(entry)
+		return isFree
 	})
-	if err != nil {
+	if err := cmp.Or(err, lookupErr); err != nil {
 		return err
 	}
-	if isDirectory {
+	if !isFree {
 		return newRejection(CodePathConflict, path, "it is a directory; delete or retire its files first")
 	}
 	for directory := range listAncestors(path) {
@@ -188,10 +202,13 @@ func (s State) checkNewPath(path string, checkedDirectories, isDeleted map[strin
 			break
 		}
 		latest, ok, err := s.Tree.Latest(directory)
+		if ok && latest.IsLive() {
+			isFree, err = isDeleted(latest)
+		}
 		if err != nil {
 			return err
 		}
-		if ok && latest.IsLive() && !isDeleted[directory] {
+		if !isFree {
 			return newRejection(CodePathConflict, path, "%q is a file; delete or retire it first", directory)
 		}
 		checkedDirectories[directory] = true

@@ -71,6 +71,26 @@ func (f *footprint) add(operation *Operation) {
 	f.byID[operation.Object.ID], f.bySHA256[operation.Object.SHA256] = &operation.Object, &operation.Object
 }
 
+// mergePublication is merge, and also reserves the keys that publication removes from its stage.
+func (f *footprint) mergePublication(publication Publication) error {
+	var removed []manifest.Key
+	if publication.Stage != nil {
+		removed = publication.Stage.Removed
+	}
+	for _, key := range removed {
+		if f.versions[key] {
+			return newRejection(CodeDeferred, key.Path, "another operation has the same path")
+		}
+	}
+	if err := f.merge(publication.Operations); err != nil {
+		return err
+	}
+	for _, key := range removed {
+		f.versions[key] = true
+	}
+	return nil
+}
+
 // merge adds the operations of one publication, or none of them. A conflict among them rejects the
 // publication; a conflict with an earlier one only defers it.
 func (f *footprint) merge(operations []Operation) error {

@@ -162,6 +162,8 @@ type Publication struct {
 	Precondition *Precondition `cbor:"4,keyasint,omitempty"`
 	// Nonce is random, so that the proof of a publication is never that of an equal, earlier one. It needs format 4.
 	Nonce [16]byte `cbor:"5,keyasint,omitzero"`
+	// Stage, if not nil, diverts the operations into a stage, or ends one. It needs format 4.
+	Stage *StageChange `cbor:"10,keyasint,omitempty"`
 }
 
 // MessageType implements [signing.Message].

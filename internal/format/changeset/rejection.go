@@ -25,6 +25,8 @@ const (
 	CodePrecondition Code = "precondition"
 	// CodeFenced: a publication that was certified after the base epoch has Path in its [Precondition].
 	CodeFenced Code = "fenced"
+	// CodeStage: the stage does not have the contents that its commit names.
+	CodeStage Code = "stage"
 	// CodePathConflict: Path would be both a file and a directory.
 	CodePathConflict Code = "path-conflict"
 	// CodeReceipts: the object at Path lacks valid receipts from enough operators.

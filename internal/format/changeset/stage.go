@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash"
 	"time"
+	"unicode/utf8"
 
 	"lukechampine.com/blake3"
 
@@ -82,6 +83,44 @@ func (h *StageHasher) Sum() StageContents {
 		return StageContents{}
 	}
 	return StageContents{h.operationCount, signing.Hash(h.hasher.Sum(nil))}
+}
+
+// endsStage accepts a nil change.
+func (c *StageChange) endsStage() bool { return c != nil && c.Action != StageBatch }
+
+// validateStageChange checks the part of publication that concerns its stage, without reference to any state.
+func validateStageChange(publication Publication) error {
+	change := publication.Stage
+	switch {
+	case change.Action < StageBatch || change.Action > StageDiscard:
+		return fmt.Errorf("action=%d must be between %d and %d", change.Action, StageBatch, StageDiscard)
+	case change.Name == "" || len(change.Name) > MaxStageNameBytes || !utf8.ValidString(change.Name):
+		return fmt.Errorf("its name must have 1 to %d bytes of UTF-8", MaxStageNameBytes)
+	case change.endsStage() != (len(publication.Operations)+len(change.Removed) == 0):
+		return fmt.Errorf("action=%d: a batch, and nothing else, has operations or removed keys", change.Action)
+	case len(change.Removed) > maxFormat2OperationCount:
+		return fmt.Errorf("removedCount=%d exceeds the limit of %d", len(change.Removed), maxFormat2OperationCount)
+	case (change.Action == StageCommit) != (change.Contents != StageContents{}):
+		return fmt.Errorf("action=%d: a commit, and nothing else, has contents", change.Action)
+	case change.Action != StageCommit && publication.Precondition != nil:
+		return fmt.Errorf("action=%d has no precondition", change.Action)
+	}
+	isTouched := make(map[manifest.Key]bool, len(publication.Operations))
+	for _, operation := range publication.Operations {
+		if isTouched[operation.PriorKey()] = true; operation.Kind == Restore {
+			return fmt.Errorf("kind=%s cannot be staged", operation.Kind)
+		}
+	}
+	for _, key := range change.Removed {
+		if err := manifest.ValidatePath(key.Path); err != nil {
+			return err
+		}
+		if isTouched[key] {
+			return fmt.Errorf("path=%.200q addedEpoch=%d occurs twice", key.Path, key.AddedEpoch)
+		}
+		isTouched[key] = true
+	}
+	return nil
 }
 
 // StageID names a stage.

@@ -152,3 +152,22 @@ func (l *Ledger) SetPolicy(edit func(*membership.PolicySettings)) {
 	change := membership.Change{Kind: membership.SetPolicy, Policy: &settings, Revision: members.AdminRevision, LastValidEpoch: l.Current().Header.Epoch + 1}
 	l.Advance(changeset.Change{Membership: new(membership.SignedChange{Change: change}.Endorse(l.Archive.ID, l.Archive.AdminKey))})
 }
+
+// SignStageChange returns the publication that does change with operations.
+func (l *Ledger) SignStageChange(change changeset.StageChange, operations ...changeset.Operation) changeset.Change {
+	state := l.Current()
+	return changesettest.SignAt(l.Archive, state.Members, state.Header.Epoch, changeset.Publication{Operations: operations, Stage: &change})
+}
+
+// Stage puts operations into the stage called name. It returns the commit of exactly those, which are in order of path.
+func (l *Ledger) Stage(name string, operations ...changeset.Operation) changeset.StageChange {
+	l.t.Helper()
+	var hasher changeset.StageHasher
+	for chunk := range slices.Chunk(operations, 4*changeset.MaxOperationCount) {
+		l.Advance(l.SignStageChange(changeset.StageChange{Action: changeset.StageBatch, Name: name}, chunk...))
+		for _, operation := range chunk {
+			hasher.AddOperation(operation)
+		}
+	}
+	return changeset.StageChange{Action: changeset.StageCommit, Name: name, Contents: hasher.Sum()}
+}

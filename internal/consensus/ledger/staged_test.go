@@ -1,0 +1,313 @@
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+// listPuts returns count operations in order of path, with contents that depend on version.
+func listPuts(l *ledgertest.Ledger, version string, count int) (operations []changeset.Operation) {
+	for index := range count {
+		path := fmt.Sprintf("data/%04d/part-%07d.parquet", index/1000, index)
+		operations = append(operations, changesettest.Put(l.Tree(), path, []byte(version+path)))
+	}
+	return operations
+}
+
+func newBatch(name string) changeset.StageChange {
+	return changeset.StageChange{Action: changeset.StageBatch, Name: name}
+}
+
+func requireRejection(t *testing.T, err error, expected changeset.Code) {
+	t.Helper()
+	if rejection, ok := errors.AsType[*changeset.Rejection](err); !ok || rejection.Code != expected {
+		t.Fatalf("err=%v, expected a rejection with code=%s", err, expected)
+	}
+}
+
+func TestCommitOfAStageEqualsOnePublication(t *testing.T) {
+	staged, follower, importer := ledgertest.Open(t, archive), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	staged.Followers = []*ledger.Ledger{follower.Ledger}
+	staged.Publish(map[string][]byte{"a": {1}, "b/c": {2}, "c": {3}, "d": {4}})
+	before := staged.Current().Header
+	operations := append([]changeset.Operation{
+		changesettest.Delete(staged.Tree(), "a"), changesettest.Add("a/file", nil), changesettest.Add("b", nil), changesettest.Delete(staged.Tree(), "b/c"),
+		changesettest.Put(staged.Tree(), "c", nil), changesettest.Retire(staged.Tree(), "d", "test"),
+	}, listPuts(staged, "", 17_000)...)
+	commit := staged.Stage("name", operations...)
+	if actual := staged.Current().Header; actual.ManifestRoot != before.ManifestRoot || actual.FileCount != 4 || actual.StagedCount != uint64(len(operations)) {
+		t.Fatalf("header=%+v while staged, expected the manifest of %+v", actual, before)
+	}
+	requireNoError(t, importFrom(t.Context(), importer.Ledger, staged.Ledger, fetchFrom(staged.Ledger)))
+	now := time.Now()
+	expected, err := staged.BuildProposal([]changeset.Change{staged.Sign(operations...)}, now)
+	requireNoError(t, err)
+	actual, err := staged.BuildProposal([]changeset.Change{staged.SignStageChange(commit)}, now)
+	if err != nil || len(expected.Rejections) > 0 || actual.Header.ManifestRoot != expected.Header.ManifestRoot || actual.Header.StagedCount != 0 {
+		t.Fatalf("header=%+v err=%v rejections=%v, expected the manifest of %+v", actual.Header, err, actual.Rejections, expected.Header)
+	}
+	staged.Advance(staged.SignStageChange(commit))
+	requireNoError(t, importFrom(t.Context(), importer.Ledger, staged.Ledger, fetchFrom(staged.Ledger)))
+	requireNoError(t, errors.Join(verifyIndex(t, follower.Ledger), verifyIndex(t, importer.Ledger)))
+}
+
+func TestInvalidCommitIsRejected(t *testing.T) {
+	add := func(path string) changeset.Operation { return changesettest.Add(path, nil) }
+	for name, test := range map[string]struct {
+		staged   []string
+		later    func(*ledgertest.Ledger)
+		expected changeset.Code
+	}{
+		"further operation": {[]string{"a"}, func(l *ledgertest.Ledger) { l.Stage("name", add("b")) }, changeset.CodeStage},
+		"other content":     {[]string{"a"}, func(l *ledgertest.Ledger) { l.Stage("name", changesettest.Add("a", []byte{1})) }, changeset.CodeStage},
+		"stale prior":       {[]string{"a"}, func(l *ledgertest.Ledger) { l.Apply(add("a")) }, changeset.CodeStale},
+		"live directory":    {[]string{"a"}, func(l *ledgertest.Ledger) { l.Apply(add("a/b")) }, changeset.CodePathConflict},
+		"live file":         {[]string{"a/b/c"}, func(l *ledgertest.Ledger) { l.Apply(add("a")) }, changeset.CodePathConflict},
+		"staged file":       {[]string{"a", "a.txt", "a/b"}, func(*ledgertest.Ledger) {}, changeset.CodePathConflict},
+		"discarded": {[]string{"a"}, func(l *ledgertest.Ledger) {
+			l.Advance(l.SignStageChange(changeset.StageChange{Action: changeset.StageDiscard, Name: "name"}))
+		}, changeset.CodeStage},
+		"later fence": {[]string{"a"}, func(l *ledgertest.Ledger) {
+			fence := &changeset.Precondition{Epoch: 1, Ranges: []manifest.PathRange{manifest.NewPathRange("a", "a")}}
+			l.Advance(changesettest.SignAt(archive, l.Current().Members, 1, changeset.Publication{Precondition: fence}))
+		}, changeset.CodeFenced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := ledgertest.Open(t, archive)
+			var hasher changeset.StageHasher
+			for _, path := range test.staged {
+				l.Stage("name", add(path))
+				hasher.AddOperation(add(path))
+			}
+			commit := l.SignStageChange(changeset.StageChange{Action: changeset.StageCommit, Name: "name", Contents: hasher.Sum()})
+			test.later(l)
+			requireRejection(t, l.CheckChange(commit), test.expected)
+		})
+	}
+}
+
+func TestInvalidBatchIsRejected(t *testing.T) {
+	l, operation := ledgertest.Open(t, archive), changesettest.Add("a", nil)
+	withoutReceipts := l.SignStageChange(newBatch("name"), operation)
+	withoutReceipts.Files.Receipts = nil
+	requireRejection(t, l.CheckChange(withoutReceipts), changeset.CodeReceipts)
+	for _, change := range []changeset.StageChange{
+		{Name: "name"}, newBatch(""), {Action: changeset.StageDiscard, Name: "name"},
+		{Action: changeset.StageBatch, Name: "name", Removed: []manifest.Key{operation.PriorKey()}},
+		{Action: changeset.StageBatch, Name: "name", Removed: []manifest.Key{{Path: "/"}}},
+	} {
+		requireRejection(t, l.CheckChange(l.SignStageChange(change, operation)), changeset.CodeInvalid)
+	}
+	for index := range changeset.MaxStageCount {
+		l.Stage(fmt.Sprint(index), operation)
+	}
+	requireRejection(t, l.CheckChange(l.SignStageChange(newBatch("name"), operation)), changeset.CodeInvalid)
+	requireNoError(t, l.CheckChange(l.SignStageChange(newBatch("0"), changesettest.Add("b", nil))))
+	operation.Object.Size++
+	requireRejection(t, l.CheckChange(l.Sign(operation)), changeset.CodeDescription)
+}
+
+func TestEndOfAStageIsTheOnlyChangeOfItsSet(t *testing.T) {
+	l := ledgertest.Open(t, archive)
+	pending := []changeset.Change{l.SignStageChange(l.Stage("name", changesettest.Add("a", nil))), l.Sign(changesettest.Add("b", nil))}
+	for range pending {
+		proposal, err := l.BuildProposal(pending, time.Now())
+		requireNoError(t, err)
+		requireRejection(t, proposal.Rejections[pending[1].Hash()], changeset.CodeDeferred)
+		slices.Reverse(pending)
+	}
+}
+
+func advanceAt(t *testing.T, l *ledgertest.Ledger, now time.Time) {
+	t.Helper()
+	proposal, err := l.BuildProposal(nil, now)
+	vote := certificate.Vote{Type: certificate.Commit, Epoch: proposal.Header.Epoch, HeaderHash: proposal.Header.Hash()}
+	requireNoError(t, err)
+	requireNoError(t, l.Commit(certificate.Certificate{Header: proposal.Header, Commits: certificatetest.SignQuorum(archive, l.Current().Voters, vote)}, nil))
+}
+
+func TestStageEndsAfterItsLifetimeOrARevocation(t *testing.T) {
+	l := ledgertest.Open(t, archive)
+	l.Stage("name", changesettest.Add("a", nil))
+	for _, step := range []struct {
+		offset   time.Duration
+		expected uint64
+	}{{-time.Minute, 1}, {time.Minute, 1}, {time.Minute, 0}} {
+		if advanceAt(t, l, time.Now().Add(changeset.StageLifetime+step.offset)); l.Current().Header.StagedCount != step.expected {
+			t.Fatalf("%+v: stagedCount=%d", step, l.Current().Header.StagedCount)
+		}
+	}
+	l.Stage("name", changesettest.Add("a", nil))
+	revocation := membership.Change{Kind: membership.RevokePublisher, LastValidEpoch: l.Current().Header.Epoch + 1, Revision: l.Current().Members.AdminRevision}
+	revocation.Keys = append(revocation.Keys, archive.PublisherKey.Public())
+	l.Advance(changeset.Change{Membership: new(membership.SignedChange{Change: revocation}.Endorse(archive.ID, archive.AdminKey))})
+	if header := l.Advance().Header; header.StagedCount != 0 || header.FileCount != 0 {
+		t.Errorf("header=%+v after a revocation, expected no file and no staged operation", header)
+	}
+}
+
+// verifyStagedViews checks, for each content of applyRandomEpoch and 4 further ones, what holders and readers see.
+func verifyStagedViews(t *testing.T, l *ledgertest.Ledger, staged map[manifest.Key]changeset.Operation) {
+	t.Helper()
+	entries, added, expectedCount := listEntries(t, l), map[content.ID]bool{}, int64(0)
+	requireNoError(t, l.ScanAdded(0, func(content.ID) bool { return true }, func(record ledger.ObjectRecord) bool { added[record.Object.ID] = true; return true }))
+	for size := range 16 {
+		object := content.DescribeBytes(make([]byte, size))
+		isStaged := slices.ContainsFunc(slices.Collect(maps.Values(staged)), func(operation changeset.Operation) bool { return operation.Object == object })
+		isPublished := slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.Object == object })
+		isReadable := slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.Object == object && !entry.IsRetired() })
+		stored, isKnown, storedErr := l.LookupID(object.ID)
+		read, isFound, readErr := l.LookupHash(object.SHA256, true)
+		requireNoError(t, errors.Join(storedErr, readErr))
+		isStored := isStaged || isReadable
+		if (isKnown && stored.IsLive()) != isStored || added[object.ID] != isStored || stored.IsStaged() != (isStaged && !isReadable) ||
+			isFound != isPublished || (isFound && read.IsLive()) != isReadable {
+			t.Fatalf("size=%d: stored=%+v read=%+v, expected isStaged=%t isPublished=%t isReadable=%t", size, stored, read, isStaged, isPublished, isReadable)
+		}
+		if isStored {
+			expectedCount++
+		}
+	}
+	for shard := range uint32(1 << testShardBits) {
+		expectedCount -= l.ShardSummary(shard).FileCount
+	}
+	if expectedCount != 0 || l.Current().Header.StagedCount != uint64(len(staged)) {
+		t.Fatalf("the shards lack %d objects, or stagedCount=%d is not %d", expectedCount, l.Current().Header.StagedCount, len(staged))
+	}
+}
+
+func TestHoldersSeeStagedObjectsAndReadersDoNot(t *testing.T) {
+	random, source := rand.New(rand.NewPCG(1, 2)), ledgertest.Open(t, archive)
+	importer, rebuilder, staged := ledgertest.Open(t, archive), ledgertest.Open(t, archive), map[manifest.Key]changeset.Operation{}
+	rebuilder.SetMaxIncrementalEntryCount(0)
+	for range 300 {
+		keys := slices.SortedFunc(maps.Keys(staged), manifest.Key.Compare)
+		switch draw := random.IntN(10); {
+		case draw < 2:
+			applyRandomEpoch(source, random)
+		case draw < 7 || len(keys) == 0:
+			operation := changesettest.Put(source.Tree(), fmt.Sprintf("staged/%d", random.IntN(6)), make([]byte, random.IntN(16)))
+			if operation.Kind == changeset.Replace && random.IntN(2) == 0 {
+				operation = changesettest.Retire(source.Tree(), operation.Path, "test")
+			}
+			staged[operation.PriorKey()] = operation
+			source.Stage("name", operation)
+		case draw == 7:
+			delete(staged, keys[0])
+			source.Advance(source.SignStageChange(changeset.StageChange{Action: changeset.StageBatch, Name: "name", Removed: keys[:1]}))
+		case draw == 8:
+			clear(staged)
+			source.Advance(source.SignStageChange(changeset.StageChange{Action: changeset.StageDiscard, Name: "name"}))
+		default:
+			var hasher changeset.StageHasher
+			for _, key := range keys {
+				hasher.AddOperation(staged[key])
+			}
+			clear(staged)
+			source.Advance(source.SignStageChange(changeset.StageChange{Action: changeset.StageCommit, Name: "name", Contents: hasher.Sum()}))
+		}
+		verifyStagedViews(t, source, staged)
+		if follower := []*ledgertest.Ledger{importer, rebuilder, nil, nil}[random.IntN(4)]; follower != nil {
+			requireNoError(t, importFrom(t.Context(), follower.Ledger, source.Ledger, fetchFrom(source.Ledger)))
+			verifyStagedViews(t, follower, staged)
+		}
+	}
+}
+
+func TestDiscardedObjectIsRetiredForHoldersAlsoAfterARebuild(t *testing.T) {
+	l, operation := ledgertest.Open(t, archive), changesettest.Add("a", nil)
+	l.SetMaxIncrementalEntryCount(0)
+	l.Stage("name", operation)
+	discardEpoch := l.Advance(l.SignStageChange(changeset.StageChange{Action: changeset.StageDiscard, Name: "name"})).Header.Epoch
+	l.Advance(l.SignStageChange(l.Stage("name", changesettest.Add("b", []byte{1}))))
+	if record, ok, err := l.LookupID(operation.Object.ID); !ok || record.RetiredEpoch != discardEpoch || record.RetiredUnix == 0 {
+		t.Errorf("record=%+v ok=%t err=%v, expected retiredEpoch=%d", record, ok, err, discardEpoch)
+	}
+}
+
+func TestStageSurvivesABackupAndItsPagesAreCollectedAfterTheCommit(t *testing.T) {
+	now, path := time.Now(), filepath.Join(t.TempDir(), "backup")
+	source, l := ledgertest.Open(t, archive), ledgertest.OpenDirectory(t, archive, "/ledger", ledger.Options{FileSystem: vfs.NewMem(), Now: func() time.Time { return now }})
+	commit := source.Stage("name", listPuts(source, "", 500)...)
+	waitForBackup(t, source, path)
+	requireNoError(t, l.ImportBackup(t.Context(), path))
+	_, err := l.BuildProposal([]changeset.Change{l.SignStageChange(commit)}, now.Add(-time.Hour)) // It is never certified.
+	requireNoError(t, err)
+	l.Advance(l.SignStageChange(commit))
+	for range 2 {
+		now = now.Add(2 * ledger.PageRetention)
+		l.Advance()
+	}
+	expected := countPages(t, l.Tree()) + countPages(t, manifest.Tree(l.Current().Table))
+	if actual := l.CountKeys(t, ledger.PagePrefix); actual != expected || l.Current().Header.FileCount != 500 {
+		t.Errorf("pageCount=%d fileCount=%d, expected %d and 500", actual, l.Current().Header.FileCount, expected)
+	}
+}
+
+// measureStep reports the duration of step, and the most heap memory that it keeps alive.
+func measureStep(b *testing.B, name string, step func()) {
+	b.Helper()
+	var isDone atomic.Bool
+	peak := make(chan uint64)
+	runtime.GC()
+	go func() {
+		var statistics runtime.MemStats
+		var byteCount uint64
+		for ; !isDone.Load(); time.Sleep(50 * time.Millisecond) {
+			runtime.ReadMemStats(&statistics)
+			byteCount = max(byteCount, statistics.HeapAlloc)
+		}
+		peak <- byteCount
+	}()
+	start := time.Now()
+	step()
+	b.ReportMetric(time.Since(start).Seconds(), name+"-s")
+	isDone.Store(true)
+	b.ReportMetric(float64(<-peak>>20), name+"-MiB")
+}
+
+// BenchmarkCommitOfAMillionFiles adds a million files in one epoch, and replaces them in another. Run it with -benchtime 1x.
+func BenchmarkCommitOfAMillionFiles(b *testing.B) {
+	open := func() *ledgertest.Ledger {
+		return ledgertest.OpenDirectory(b, archive, filepath.Join(b.TempDir(), "ledger"), ledger.Options{})
+	}
+	proposer, voter, follower, importer := open(), open(), open(), open()
+	for _, version := range []string{"add", "replace"} {
+		b.Run(version, func(b *testing.B) {
+			commit := proposer.SignStageChange(proposer.Stage("name", listPuts(proposer, version, 1_000_000)...))
+			for _, target := range []*ledgertest.Ledger{voter, follower, importer} {
+				requireNoError(b, importFrom(b.Context(), target.Ledger, proposer.Ledger, fetchFrom(proposer.Ledger)))
+			}
+			var next certificate.Certificate
+			var set changeset.Set
+			measureStep(b, "1-build", func() { next, set = proposer.Certify(commit) })
+			measureStep(b, "2-check", func() { requireNoError(b, voter.CheckProposal(next.Header, set)) })
+			measureStep(b, "3-commit", func() { requireNoError(b, voter.Commit(next, set)) })
+			measureStep(b, "follow", func() { requireNoError(b, follower.Commit(next, set)) })
+			requireNoError(b, proposer.Commit(next, set))
+			measureStep(b, "import", func() {
+				requireNoError(b, importFrom(b.Context(), importer.Ledger, proposer.Ledger, fetchFrom(proposer.Ledger)))
+			})
+		})
+	}
+}
