@@ -28,9 +28,11 @@ type Conflict struct {
 
 // FilePlan is the next step of a merge. Apply Removals if there are any, and otherwise Additions; then plan again.
 type FilePlan struct {
-	Removals  []changeset.Operation
-	Additions []changeset.Operation
-	Conflicts []Conflict
+	Removals  []changeset.Operation `json:"removals"`
+	Additions []changeset.Operation `json:"additions"`
+	Conflicts []Conflict            `json:"conflicts"`
+	// PurgedPaths have a version that only the abandoned history has purged.
+	PurgedPaths []string `json:"-"`
 }
 
 // IsDone reports whether the archive has every change that it can take.
@@ -119,6 +121,9 @@ func (p *planner) planPath(path string) {
 	lost, kept := p.readHistory(p.lost, path), p.readHistory(p.archive, path)
 	final := lost.find(manifest.Entry.IsLive)
 	for _, version := range lost {
+		if shared := kept.findShared(version); version.PurgedEpoch > p.afterEpoch && exists(shared) && shared.PurgedEpoch == 0 {
+			p.plan.PurgedPaths = append(p.plan.PurgedPaths, path)
+		}
 		switch {
 		case version.RetiredEpoch > p.afterEpoch:
 			p.planRetirement(version, lost, kept)
