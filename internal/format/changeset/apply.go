@@ -183,7 +183,7 @@ func (w *writeSet) addPublication(state State, change *FileChange, publication P
 		}
 		w.entries = entries
 	}
-	w.rows = state.appendFenceRows(w.rows, change, publication)
+	w.rows = append(state.appendFenceRows(w.rows, change, publication), state.listPermanentRows(change.Publication.Signer, publication)...)
 	return nil
 }
 
@@ -200,10 +200,12 @@ type selection struct {
 	preconditions preconditionSet
 	// hasPublication is by [FileChange.HashPublication].
 	hasPublication map[signing.Hash]bool
+	// hasRow is by the key of each tag and merged header.
+	hasRow map[string]bool
 }
 
 func (s State) newSelection() *selection {
-	return &selection{state: s, footprint: newFootprint(0), hasPublication: map[signing.Hash]bool{}}
+	return &selection{state: s, footprint: newFootprint(0), hasPublication: map[signing.Hash]bool{}, hasRow: map[string]bool{}}
 }
 
 func (s *selection) addFiles(change *FileChange) (Publication, error) {
@@ -214,6 +216,10 @@ func (s *selection) addFiles(change *FileChange) (Publication, error) {
 	hash := change.HashPublication()
 	if s.hasPublication[hash] {
 		return Publication{}, newRejection(CodeDeferred, "", "the set has the publication with another base epoch or other receipts")
+	}
+	rows := s.state.listPermanentRows(change.Publication.Signer, publication)
+	if slices.ContainsFunc(rows, func(row manifest.Row) bool { return s.hasRow[row.Key] }) {
+		return Publication{}, newRejection(CodeDeferred, "", "another publication of the set has its tag or one of its merged headers")
 	}
 	if publication.Stage.endsStage() && len(s.accepted) > 0 {
 		return Publication{}, newRejection(CodeDeferred, "", "the end of a stage must be the only change of its set")
@@ -231,6 +237,9 @@ func (s *selection) addFiles(change *FileChange) (Publication, error) {
 	}
 	s.preconditions.addPublication(publication)
 	s.hasPublication[hash] = true
+	for _, row := range rows {
+		s.hasRow[row.Key] = true
+	}
 	return publication, nil
 }
 

@@ -33,6 +33,9 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 	if err := s.checkPrecondition(change.Publication.Signer, publication.Precondition); err != nil {
 		return Publication{}, err
 	}
+	if err := cmp.Or(s.checkTag(change.Publication.Signer, publication), s.checkMergedHeaders(change.Publication.Signer, publication.MergedHeaders)); err != nil {
+		return Publication{}, err
+	}
 	known, err := s.findKnownObjects(operations)
 	if err != nil {
 		return Publication{}, err
