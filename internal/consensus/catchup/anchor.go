@@ -33,25 +33,10 @@ type AnchorStore struct {
 	deferral         atomic.Pointer[writeDeferral]
 	// isLost is set if the process started without an anchor file, and isAbsent if that was not damaged either.
 	isLost, isAbsent bool
-	// mayBeRecovery is set if the file was absent or had invalid bytes. The server then continues from a ledger of any age.
-	mayBeRecovery bool
 	// emptiedMarkerPath is nil unless [AnchorStore.IsEmptied].
 	emptiedMarkerPath atomic.Pointer[string]
 	// archiveHeader is the header of the archive file's checkpoint.
 	archiveHeader certificate.Header
-	// resetUnixMilli is the time of the last known recovery, usually a start without an anchor file, or zero.
-	resetUnixMilli atomic.Int64
-	// pendingResetUnixMilli is a reset time whose write has failed, or zero.
-	pendingResetUnixMilli atomic.Int64
-	// restoredEpoch is the ledger's epoch at the last start with a ledger and without an anchor file, or zero.
-	restoredEpoch uint64
-	// restoreID is a random number of that start, or zero.
-	restoreID         uint32
-	restoredEpochOnce sync.Once
-	// conflictingPeers are the servers that hold a history with other voters, which that recovery lost.
-	conflictingPeers atomic.Pointer[[]signing.PublicKey]
-	// conflictNonce is a random number that changes with conflictingPeers.
-	conflictNonce atomic.Uint64
 
 	// saveErr is nil before the first write.
 	saveErr atomic.Pointer[error]
@@ -88,27 +73,8 @@ func OpenAnchorStore(path string, archive trustfile.File, logger *slog.Logger) (
 	}
 	store := newAnchorStore(path, anchor, logger)
 	store.isLost, store.isAbsent, store.archiveHeader = !isLoaded, isAbsent, archive.Checkpoint.Header
-	store.mayBeRecovery = isAbsent || (!isLoaded && durable.ClassifyReadError(err) == durable.ReadDamaged)
-	if err := errors.Join(store.loadReset(), store.loadRestore(), store.loadConflicts()); err != nil {
-		return nil, fmt.Errorf("%w; give the server access to the file", err)
-	}
-	if now := time.Now(); isAbsent || (store.mayBeRecovery && now.UnixMilli() > store.resetUnixMilli.Load()) {
-		store.recordReset(now)
-	}
 	store.isGenesisCurrent = isLoaded || len(archive.Genesis.Members.VoterSet()) > 1
 	return store, nil
-}
-
-// readSideFile returns the file beside the anchor that has suffix, or nothing if that is absent or lost.
-func (a *AnchorStore) readSideFile(suffix string) (text []byte, _ error) {
-	err := durable.RetryRead(func() (err error) { text, err = os.ReadFile(a.path + suffix); return err })
-	if err != nil && !durable.MayBeIntact(err) {
-		if !errors.Is(err, fs.ErrNotExist) {
-			a.logger.Warn("ignoring a file beside the anchor", "error", err)
-		}
-		return nil, nil
-	}
-	return text, err
 }
 
 // IsLost reports whether the process started without a valid anchor file.
@@ -154,7 +120,6 @@ func (a *AnchorStore) saveWithCommits(ctx context.Context, checkpoint certificat
 	if a.path == "" || a.updateDeferral(checkpoint.Header.Epoch) {
 		return
 	}
-	a.storePendingReset()
 	err := anchor.Save(a.path)
 	if err != nil && a.GetSaveError() == nil {
 		a.logger.Error("cannot write the anchor file, which detects an old data directory; give the server write access to its directory",
@@ -200,7 +165,6 @@ func (a *AnchorStore) AcceptRestoredLedger(state *ledger.State, self signing.Pub
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.storePendingReset()
 	err := anchor.Save(a.path)
 	if err != nil && isBehind {
 		return false, err

@@ -229,7 +229,7 @@ func TestFaultyPeerCostsOnlyTime(t *testing.T) {
 	var subtests sync.WaitGroup
 	defer subtests.Wait()
 	for name, fault := range faults {
-		for _, faultyMethod := range []string{epochMethod, snapshotMethod, pagesMethod} {
+		for _, faultyMethod := range []string{epochMethod, snapshotMethod, pagesMethod, ancestorsMethod} {
 			subtests.Go(func() {
 				t.Run(name+" "+faultyMethod, func(t *testing.T) { testFaultyPeer(t, faultyMethod, fault) })
 			})
@@ -288,11 +288,11 @@ func TestUnprovableClaimsAreRateLimitedAndDoNotBlockReadiness(t *testing.T) {
 func FuzzRequests(f *testing.F) {
 	mesh, source := newMesh(f), newSource(f)
 	target, node := joinServer(f, mesh, 0, source, nil), mesh.Join(archive.AdminKey.Public())
-	for _, request := range []any{[]bool{}, uint64(1), snapshotRequest{}, []signing.Hash{source.Current().Header.ManifestRoot}, protocol.Digest{}} {
+	for _, request := range []any{[]bool{}, uint64(1), snapshotRequest{}, ancestorsRequest{0, 2}, []signing.Hash{source.Current().Header.ManifestRoot}, protocol.Digest{}} {
 		f.Add(signing.Encode(request))
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {
-		for _, method := range []string{statusMethod, epochMethod, snapshotMethod, pagesMethod, certificateMethod, locateMethod} {
+		for _, method := range []string{statusMethod, epochMethod, snapshotMethod, pagesMethod, ancestorsMethod, certificateMethod, locateMethod} {
 			if _, err := node.Call(t.Context(), target.self, method, request); len(source.Failed()) > 0 {
 				t.Fatalf("%s failed the ledger: %v", method, err)
 			}

@@ -25,7 +25,7 @@ func answerSnapshots(parts ...snapshotResponse) tamperer {
 	}
 }
 
-func TestUnsignedTransitionDoesNotMakeTheLedgerObsolete(t *testing.T) {
+func TestUnsignedTransitionIsDropped(t *testing.T) {
 	t.Parallel()
 	mesh, source := newMesh(t), ledgertest.Open(t, archive)
 	earlier, later := source.Advance().Certificate, source.Advance().Certificate
@@ -36,13 +36,13 @@ func TestUnsignedTransitionDoesNotMakeTheLedgerObsolete(t *testing.T) {
 		snapshotResponse{Chain: certificate.Chain{Latest: later}},
 	))
 	s := joinServer(t, mesh, 0, source, nil)
-	snapshot, err := s.fetchSnapshot(t.Context(), source.Current(), certificate.GenesisCheckpoint(archive.Genesis), peer.self)
-	if err != nil || len(s.obsolete) > 0 || len(snapshot.Chain.Transitions) > 0 {
-		t.Errorf("fetchSnapshot = %v with transitionCount=%d obsoleteCount=%d, expected nil, 0 and 0", err, len(snapshot.Chain.Transitions), len(s.obsolete))
+	chain, err := s.fetchWholeChain(t.Context(), 0, peer.self)
+	if err != nil || len(chain.Transitions) > 0 {
+		t.Errorf("fetchWholeChain = %v with transitionCount=%d, expected nil and 0", err, len(chain.Transitions))
 	}
 }
 
-func TestUnverifiedCommitsOfTheLastPartAreDropped(t *testing.T) {
+func TestUnverifiedCommitsOfTheLastPartAreNotStored(t *testing.T) {
 	t.Parallel()
 	threeVoters := membershiptest.New(3, 3)
 	mesh, source := newMesh(t), ledgertest.Open(t, threeVoters)
@@ -54,11 +54,8 @@ func TestUnverifiedCommitsOfTheLastPartAreDropped(t *testing.T) {
 		snapshotResponse{Chain: certificate.Chain{Latest: forged}},
 	))
 	s := joinServer(t, mesh, 0, ledgertest.Open(t, threeVoters), nil)
-	s.self = threeVoters.AdminKey.Public() // A key that has signed no epoch.
-	state := s.ledger.Current()
-	snapshot, err := s.fetchSnapshot(t.Context(), state, state.Checkpoint(), peer.self)
-	if err != nil || snapshot.Chain.Latest.Verify(threeVoters.ID, state.Voters) != nil {
-		t.Errorf("fetchSnapshot = %+v, %v, expected the verified certificate", snapshot.Chain.Latest.Commits, err)
+	if err := s.importFromPeer(t.Context(), peer); err == nil || s.getEpoch() != 0 {
+		t.Errorf("importSnapshot = %v at epoch=%d, expected an error at epoch 0", err, s.getEpoch())
 	}
 }
 
@@ -73,10 +70,10 @@ func TestChainWithoutAChangeOfVotersAndItsReversalIsNotImported(t *testing.T) {
 	state := source.Advance()
 	peer := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: certificate.Chain{Latest: state.Certificate}, Members: state.Members}))
 	s := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
-	if err := s.importSnapshot(t.Context(), s.ledger.Current(), peer.self); err == nil || s.getEpoch() != 0 {
+	if err := s.importFromPeer(t.Context(), peer); err == nil || s.getEpoch() != 0 {
 		t.Fatalf("importSnapshot = %v at epoch=%d, expected an error at epoch 0", err, s.getEpoch())
 	}
-	if err := s.importSnapshot(t.Context(), s.ledger.Current(), joinServer(t, mesh, 2, source, nil).self); err != nil {
+	if err := s.importFromPeer(t.Context(), joinServer(t, mesh, 2, source, nil)); err != nil {
 		t.Fatalf("importSnapshot of the complete chain = %v", err)
 	}
 }
@@ -116,11 +113,14 @@ func TestChainWithoutATemporaryVoterIsNotImported(t *testing.T) {
 		addTemporaryVoter(source)
 		state := source.Advance()
 		chain.Latest = state.Certificate
+		if chain.Ancestry, err = state.History.Prove(1, state.Header); err != nil {
+			t.Fatal(err)
+		}
 		omitting := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: chain, Members: state.Members}))
 		s := joinServer(t, mesh, 3, imported, nil)
-		if err := s.importSnapshot(t.Context(), imported.Current(), omitting.self); err == nil || s.getEpoch() != 1 || len(s.obsolete) > 0 {
+		if err := s.importFromPeer(t.Context(), omitting); err == nil || s.getEpoch() != 1 || s.CheckHalted() != nil {
 			t.Errorf("%s: importSnapshot = %v at epoch=%d, expected an error that keeps epoch 1", name, err, s.getEpoch())
-		} else if err := s.importSnapshot(t.Context(), imported.Current(), joinServer(t, mesh, 2, source, nil).self); err != nil {
+		} else if err := s.importFromPeer(t.Context(), joinServer(t, mesh, 2, source, nil)); err != nil {
 			t.Errorf("%s: importSnapshot of the complete chain = %v", name, err)
 		}
 	}
@@ -138,11 +138,11 @@ func TestOmittedChangeOfVotersIsNoFork(t *testing.T) {
 	state := source.Advance()
 	omitting := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: certificate.Chain{Latest: state.Certificate}, Members: state.Members}))
 	s := joinServer(t, mesh, 3, imported, nil)
-	if err := s.importSnapshot(t.Context(), imported.Current(), omitting.self); err != nil {
+	if err := s.importFromPeer(t.Context(), omitting); err != nil {
 		t.Fatal(err)
 	}
 	s.ComparePeer(t.Context(), joinServer(t, mesh, 2, source, nil).self)
-	if len(s.obsolete) > 0 {
-		t.Errorf("the ledger is reported as obsolete: %v", (<-s.obsolete).err)
+	if err := s.CheckHalted(); err != nil {
+		t.Errorf("CheckHalted = %v, expected nil", err)
 	}
 }

@@ -90,7 +90,7 @@ func (s *Service) refuteClaim(ctx context.Context, claim peerStatus) bool {
 		return false
 	}
 	state := s.ledger.Current()
-	snapshot, err := s.fetchSnapshot(ctx, state, state.Checkpoint(), claim.peer)
+	snapshot, err := s.fetchDescendant(ctx, state, s.buildPosition(state), claim.peer)
 	if err != nil {
 		return errors.Is(err, errNoProof)
 	}
@@ -101,7 +101,7 @@ func (s *Service) refuteClaim(ctx context.Context, claim peerStatus) bool {
 // FetchProvenEpoch returns the newest epoch whose certificate this server knows or peer sends. It needs no voter.
 func (s *Service) FetchProvenEpoch(ctx context.Context, peer signing.PublicKey) uint64 {
 	state := s.ledger.Current()
-	snapshot, err := s.fetchSnapshot(ctx, state, state.Checkpoint(), peer)
+	snapshot, err := s.fetchDescendant(ctx, state, s.buildPosition(state), peer)
 	if err != nil {
 		return s.getKnownEpoch()
 	}

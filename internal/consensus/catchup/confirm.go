@@ -118,23 +118,6 @@ func (s *Service) isNextEpochRuledOut(state *ledger.State, answerLists ...[]peer
 	return len(nonSigners) > len(state.Voters)-state.Voters.QuorumSize()
 }
 
-// isOnOtherHistory reports whether answer names a header that the ledger or the newer epoch contradicts. The claim is unproven,
-// so it only keeps its sender from counting for a confirmation.
-func (s *Service) isOnOtherHistory(answer status) bool {
-	if answer.HeaderHash == nil {
-		return false
-	}
-	if newer := s.NewerEpoch(); newer != nil && newer.isContradictedBy(answer.Epoch, answer.HeaderUnixMilli) {
-		return true
-	}
-	if localHash := s.findHeaderHash(answer.Epoch); localHash != nil {
-		return *localHash != *answer.HeaderHash
-	}
-	// An import has skipped an earlier epoch. Its header is taken for an ancestor unless it is dated after the newest.
-	newest := s.ledger.Current().Header
-	return answer.Epoch < newest.Epoch && answer.HeaderUnixMilli > newest.UnixMilli
-}
-
 // ruleOutNextEpoch is isNextEpochRuledOut. If answers do not suffice, it waits for the epoch
 // that they are signing, and then asks every voter, so that one liar cannot prevent a confirmation.
 func (s *Service) ruleOutNextEpoch(ctx context.Context, state *ledger.State, answers []peerStatus) (bool, error) {
@@ -146,13 +129,9 @@ func (s *Service) ruleOutNextEpoch(ctx context.Context, state *ledger.State, ans
 		return err == nil, err
 	}
 	voters := slices.DeleteFunc(slices.Clone(state.Voters), func(key signing.PublicKey) bool { return key == s.self })
-	newer := s.NewerEpoch()
 	further := s.pollUntil(ctx, headerRequest, voters, len(voters), isRuledOut, isRuledOut)
 	if isRuledOut(further) {
 		return true, nil
-	}
-	if newer != nil && newer.isLost(state, further) {
-		wakeup.Signal(s.newer.lost)
 	}
 	err := s.confirmClaims(ctx, further)
 	return err == nil && isRuledOut(further), err

@@ -53,7 +53,7 @@ func (s *Service) fetchNewerEpoch(ctx context.Context, state *ledger.State, clai
 			return "change_set", err
 		}
 	}
-	return "tree", s.importSnapshot(ctx, state, claim.peer)
+	return "tree", s.importSnapshot(ctx, state, s.buildPosition(state), claim.peer)
 }
 
 func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
@@ -67,19 +67,13 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	if actual := response.Certificate.Header.Epoch; actual != epoch {
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
-	if s.IsSuperseded(response.Certificate.Header) {
-		return newSupersededError(epoch)
-	}
 	defer time.AfterFunc(slowFetchDelay, func() {
 		if response.Certificate.Header.ParentHash == state.HeaderHash && response.Certificate.Verify(s.ledger.ArchiveID(), state.Voters) == nil {
 			s.recordCertifiedHeader(response.Certificate.Header, peer)
 		}
 	}).Stop()
 	s.verifyAnswer(func() { err = s.ledger.Commit(response.Certificate, response.Set) })
-	if err != nil {
-		return cmp.Or(s.checkParent(ctx, state, response.Certificate, peer), err)
-	}
-	return nil
+	return err
 }
 
 // verifyAnswer runs verify. No attempt is hedged meanwhile, since the delay is
@@ -90,8 +84,9 @@ func (s *Service) verifyAnswer(verify func()) {
 	verify()
 }
 
-func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
-	snapshot, err := s.fetchSnapshot(ctx, state, state.Checkpoint(), peer)
+// importSnapshot moves the ledger at state to the epoch of peer, if that descends from own.
+func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, own certificate.Position, peer signing.PublicKey) error {
+	snapshot, err := s.fetchDescendant(ctx, state, own, peer)
 	if err != nil {
 		return err
 	}
@@ -99,89 +94,76 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, peer 
 	defer s.importCount.Add(-1)
 	defer time.AfterFunc(slowFetchDelay, func() { s.recordCertifiedHeader(snapshot.Chain.Latest.Header, peer) }).Stop()
 	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout, hedgePeers: s.pickPeers(maxPageSourceCount)}
-	err = s.checkMembershipDescent(ctx, state, snapshot, peer)
-	if err == nil {
-		err = s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch, source.fetchHashes)
-	}
+	err = s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch, source.fetchHashes)
 	// The chain proves a fork only to the voters of state, which a concurrent commit may have replaced.
-	if (errors.Is(err, ledger.ErrNotDescendant) || errors.Is(err, errOtherHistory)) && s.ledger.Current() == state {
-		proven := certificate.Checkpoint{Header: snapshot.Chain.Latest.Header, Voters: snapshot.Members.VoterSet()}
-		return s.reportObsolete(proven, fmt.Errorf("%w: %w", ErrObsoleteLedger, err))
-	} else if err != nil {
-		return err
+	if errors.Is(err, ledger.ErrNotDescendant) && s.ledger.Current() == state {
+		own = s.buildLedgerPosition(state)
+		own.IsNotAncestor = true
+		if decision, err := s.ledger.Decide(own, snapshot.Chain); err == nil {
+			s.applyDecision(state, own, peer, snapshot.Chain, decision)
+		}
 	}
-	s.logger.Info("imported the manifest", "from_epoch", state.Header.Epoch, "epoch", snapshot.Chain.Latest.Header.Epoch, "elapsed", time.Since(startedAt))
-	return nil
+	if err == nil {
+		s.logger.Info("imported the manifest", "from_epoch", state.Header.Epoch, "epoch", snapshot.Chain.Latest.Header.Epoch, "elapsed", time.Since(startedAt))
+	}
+	return err
 }
 
-// fetchSnapshot returns a verified chain from base, an epoch of the ledger at state, to a later epoch,
-// with that epoch's membership. While the ledger is behind the anchor, the chain must extend the anchor.
-func (s *Service) fetchSnapshot(ctx context.Context, state *ledger.State, base certificate.Checkpoint, peer signing.PublicKey) (snapshotResponse, error) {
+// fetchDescendant returns a chain from the ledger at state to a later epoch, with that epoch's membership. Its latest
+// header is verified, and is or descends from that of own. The rest is verified only by an import.
+func (s *Service) fetchDescendant(ctx context.Context, state *ledger.State, own certificate.Position, peer signing.PublicKey) (snapshotResponse, error) {
+	request := snapshotRequest{MembershipRoot: state.Header.MembershipRoot, OwnEpoch: own.Header.Epoch}
+	snapshot, err := s.fetchSnapshot(ctx, peer, state.Checkpoint(), request, &own.Checkpoint)
+	if err != nil {
+		return snapshotResponse{}, err
+	}
+	var decision certificate.Decision
+	s.verifyAnswer(func() { decision, err = s.ledger.Decide(own, snapshot.Chain) })
+	latest := snapshot.Chain.Latest.Header
+	snapshot.Members = cmp.Or(snapshot.Members, state.Members)
+	switch {
+	case err != nil:
+		return snapshotResponse{}, fmt.Errorf("%w: %w", errNoProof, err)
+	case decision.Action > certificate.Import:
+		return snapshotResponse{}, fmt.Errorf("%w: %w: %s", errNoProof, certificate.ErrConflict, decision.Reason)
+	case latest.Epoch <= state.Header.Epoch || (decision.Action != certificate.Import && latest != own.Header):
+		return snapshotResponse{}, fmt.Errorf("%w after epoch=%d", errNoProof, own.Header.Epoch)
+	case snapshot.Members.Root() != latest.MembershipRoot:
+		return snapshotResponse{}, fmt.Errorf("the membership has root=%s, expected %s", snapshot.Members.Root(), latest.MembershipRoot)
+	default:
+		return snapshot, nil
+	}
+}
+
+// fetchSnapshot returns the answer of peer to request, with the parts of its chain from base joined. It verifies
+// every part but the last, also from anchor unless that is nil, so that only the archive's voters can prolong the transfer.
+func (s *Service) fetchSnapshot(ctx context.Context, peer signing.PublicKey, base certificate.Checkpoint, request snapshotRequest, anchor *certificate.Checkpoint) (snapshotResponse, error) {
 	// A limit on the whole chain would end catch-up for good once an archive reached it. An honest peer
 	// fills each part, so the limit on short ones only keeps a faulty peer from prolonging the transfer.
 	verified := base.StartChain()
 	for shortPartCount := 0; shortPartCount < certificate.MaxChainPartCount; {
-		afterEpoch := verified.Checkpoint.Header.Epoch
+		request.AfterEpoch = verified.Checkpoint.Header.Epoch
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, snapshotRequest{afterEpoch, state.Header.MembershipRoot})
+		response, err := callPeer[snapshotResponse](callCtx, s, peer, snapshotMethod, request)
 		cancel()
-		if err != nil {
-			return snapshotResponse{}, err
-		}
-		if response.Chain.Latest.Header.Epoch == 0 {
-			s.recordEmptyHolder(peer) // An emptied server outside the membership never gets an epoch to prove.
-			s.fetchEmptyProofs(ctx, peer)
+		if err != nil || !response.IsPartial {
+			response.Chain.Transitions = append(verified.Chain.Transitions, response.Chain.Transitions...)
+			return response, err
 		}
 		var part certificate.VerifiedChain
 		s.verifyAnswer(func() {
 			part, err = certificate.VerifyCertificates(s.ledger.ArchiveID(), verified.Checkpoint, response.Chain)
+			if err == nil && anchor != nil && request.AfterEpoch < anchor.Header.Epoch && anchor.Header.Epoch <= part.Checkpoint.Header.Epoch {
+				_, err = certificate.VerifyCertificates(s.ledger.ArchiveID(), *anchor, part.Chain)
+			}
 		})
-		if err != nil {
-			return snapshotResponse{}, fmt.Errorf("%w: %w", errNoProof, err)
+		if err != nil || part.Checkpoint.Header.Epoch == request.AfterEpoch {
+			return snapshotResponse{}, errors.Join(fmt.Errorf("%w after epoch=%d", errNoProof, request.AfterEpoch), err)
 		}
 		verified.AppendPart(part)
-		checkpoint := verified.Checkpoint
-		if checkpoint.Header.Epoch == base.Header.Epoch || (response.IsPartial && checkpoint.Header.Epoch == afterEpoch) {
-			return snapshotResponse{}, fmt.Errorf("%w after epoch=%d", errNoProof, afterEpoch)
+		if len(signing.Encode(part.Chain)) < certificate.MaxChainPartBytes/2 {
+			shortPartCount++
 		}
-		// The anchor is compared as soon as a part reaches it, so former voters cannot send a longer chain.
-		if anchor := s.anchor.getCheckpoint(); response.IsPartial && afterEpoch < anchor.Header.Epoch && anchor.Header.Epoch <= checkpoint.Header.Epoch && s.getEpoch() < anchor.Header.Epoch {
-			if s.verifyAnswer(func() { _, err = certificate.VerifyCertificates(s.ledger.ArchiveID(), anchor, part.Chain) }); err != nil {
-				return snapshotResponse{}, err
-			}
-		}
-		if response.IsPartial {
-			if len(signing.Encode(part.Chain)) < certificate.MaxChainPartBytes/2 {
-				shortPartCount++
-			}
-			continue
-		}
-		response.Chain = verified.Chain
-		if response.Members == nil {
-			response.Members = state.Members
-		}
-		if root := response.Members.Root(); root != checkpoint.Header.MembershipRoot {
-			return snapshotResponse{}, fmt.Errorf("the membership has root=%s, expected %s", root, checkpoint.Header.MembershipRoot)
-		}
-		if anchor := s.anchor.getCheckpoint(); s.getEpoch() < anchor.Header.Epoch {
-			s.verifyAnswer(func() { _, err = certificate.VerifyCertificates(s.ledger.ArchiveID(), anchor, response.Chain) })
-			// If the quorum needs every voter, none has missed a recovery. One may have followed that history, or have a wrong clock.
-			isTrusted := anchor.Voters.QuorumSize() == len(anchor.Voters) && slices.Contains(anchor.Voters, peer)
-			if err == nil && !isTrusted {
-				err = s.anchor.checkAnchorDescent(checkpoint.Header)
-			}
-			return response, err
-		}
-		if err := s.checkEndedHistory(response, peer); err != nil {
-			return snapshotResponse{}, err
-		}
-		if err := s.checkRestoredEpoch(ctx, response.Chain.Latest, peer); err != nil {
-			return snapshotResponse{}, err
-		}
-		if err := s.checkSuperseded(ctx, state, checkpoint); err != nil {
-			return snapshotResponse{}, err
-		}
-		return response, s.checkBranch(verified)
 	}
 	return snapshotResponse{}, fmt.Errorf("the chain has more than %d short parts", certificate.MaxChainPartCount)
 }
@@ -305,7 +287,7 @@ func (s *Service) fetchPages(ctx context.Context, peer signing.PublicKey, hashes
 // none of a few peers supplies it.
 func (s *Service) Certificate(ctx context.Context, epoch uint64) (certificate.Certificate, error) {
 	stored, err := s.ledger.Certificate(epoch)
-	if !errors.Is(err, ledger.ErrNotStored) || epoch > s.getEpoch() {
+	if !errors.Is(err, ledger.ErrNotStored) || epoch > s.getEpoch() || s.ledger.Current().Members.BaseEpochs.IsSkipped(epoch, s.getEpoch()) {
 		return stored, err
 	}
 	select {
@@ -318,27 +300,28 @@ func (s *Service) Certificate(ctx context.Context, epoch uint64) (certificate.Ce
 		callCtx, cancel := context.WithTimeout(ctx, certificateTimeout)
 		fetched, err := callPeer[certificate.Certificate](callCtx, s, peer, certificateMethod, epoch)
 		cancel()
-		if err == nil && fetched.Header.Epoch == epoch && s.hasSameHistory(ctx, peer) && s.ledger.AddCertificate(fetched) == nil {
+		if err == nil && fetched.Header.Epoch == epoch && s.mayHaveSameHistory(ctx, peer, fetched.Header) && s.ledger.AddCertificate(fetched) == nil {
 			break
 		}
 	}
 	return s.ledger.Certificate(epoch)
 }
 
-// hasSameHistory reports whether peer states a newest header that the ledger has, or that may follow the ledger's.
-// A history that a recovery has lost has certificates of the same voters, so their signatures do not show that.
-func (s *Service) hasSameHistory(ctx context.Context, peer signing.PublicKey) bool {
+// mayHaveSameHistory reports whether the ledger can check header by its ancestry, or else peer names no header that the
+// ledger contradicts. A lost history has certificates of the same voters, so their signatures do not show that.
+func (s *Service) mayHaveSameHistory(ctx context.Context, peer signing.PublicKey, header certificate.Header) bool {
+	if certificate.HasAncestry(header) {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
 	defer cancel()
 	answer, err := callPeer[status](ctx, s, peer, statusMethod, headerRequest)
-	switch newest := s.ledger.Current().Header; {
-	case err != nil:
-		return false
-	case answer.HeaderHash == nil: // It has an earlier release.
-		return answer.Epoch > newest.Epoch || s.findHeaderHash(answer.Epoch) != nil
-	case answer.Epoch > newest.Epoch:
-		return newest.Time().Sub(time.UnixMilli(answer.HeaderUnixMilli)) <= maxProposerClockSkew
-	default:
-		return s.hasHeader(answer.Epoch, *answer.HeaderHash)
-	}
+	return err == nil && !s.isOnOtherHistory(answer)
+}
+
+// isOnOtherHistory reports whether answer names a header that the ledger contradicts. The claim is unproven.
+func (s *Service) isOnOtherHistory(answer status) bool {
+	state := s.ledger.Current()
+	hash, err := state.History.FindHeaderHash(answer.Epoch)
+	return (err == nil && answer.HeaderHash != nil && hash != *answer.HeaderHash) || state.Members.BaseEpochs.IsSkipped(answer.Epoch, state.Header.Epoch)
 }

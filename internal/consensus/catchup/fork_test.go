@@ -1,160 +1,186 @@
 package catchup
 
 import (
-	"bytes"
-	"context"
 	"errors"
-	"log/slog"
-	"os"
-	"path/filepath"
+	"fmt"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
-
-// replaceVoter certifies an epoch in which the standby of operator takes its vote.
-func replaceVoter(l *ledgertest.Ledger, operator int) {
-	members := l.Current().Members
-	standby := l.Archive.ServerKeys[members.ActiveServers(operator)[1]]
-	claim := membership.NewVoteClaim(l.Archive.ID, standby, members.Operators[operator].Name, l.Current().Header.Epoch)
-	l.Advance(changeset.Change{Membership: &claim})
-}
 
 // newBranches returns two ledgers that share epoch 1. The first replaces a voter in epoch 4, and
 // ends at epoch 5. The former voters have extended the second to forkEpoch.
-func newBranches(t *testing.T, forkEpoch uint64) (original, fork *ledgertest.Ledger) {
-	original, fork = ledgertest.Open(t, archive), ledgertest.Open(t, archive)
-	original.Followers = []*ledger.Ledger{fork.Ledger}
+func newBranches(t *testing.T, founded membershiptest.Archive, forkEpoch uint64) (original, fork *ledgertest.Ledger) {
+	original = ledgertest.Open(t, founded)
 	publishFiles(original, "shared", 1)
-	original.Followers = nil
+	fork = original.Fork()
 	publishFiles(original, "original", 1)
 	original.Advance()
-	replaceVoter(original, 3)
+	replaceVoter(original, len(original.Current().Voters)-1)
 	original.Advance()
 	publishFiles(fork, "fork", 1)
-	for fork.Current().Header.Epoch < forkEpoch {
-		fork.Advance()
-	}
+	advanceEpochs(fork, int(forkEpoch)-2)
 	return original, fork
 }
 
-func TestForkOfAnyLengthYieldsToTheChangeOfItsVoters(t *testing.T) {
+func TestForkOfAnyLengthHaltsAtContactAndKeepsItsLedger(t *testing.T) {
 	t.Parallel()
 	for _, forkEpoch := range []uint64{2, 3, 4, 5, 20} {
-		original, fork := newBranches(t, forkEpoch)
+		original, fork := newBranches(t, archive, forkEpoch)
 		mesh := newMesh(t)
 		peer, forked := joinServer(t, mesh, 1, original, nil), joinServer(t, mesh, 0, fork, nil)
-		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-		forked.ComparePeer(ctx, peer.self)
-		err := forked.Run(ctx)
-		cancel()
-		if actual := forked.anchor.getCheckpoint().Header; !errors.Is(err, ErrObsoleteLedger) || actual != original.Current().Header {
-			t.Fatalf("forkEpoch=%d: Run = %v with an anchor at epoch=%d, expected ErrObsoleteLedger and the peer's epoch", forkEpoch, err, actual.Epoch)
+		forked.requireAction(t, peer, certificate.Halt)
+		if err := forked.fetchFromPeer(t, peer); err == nil || forked.getEpoch() != forkEpoch {
+			t.Errorf("forkEpoch=%d: fetchNewerEpoch = %v at epoch=%d, expected an error", forkEpoch, err, forked.getEpoch())
 		}
 	}
 }
 
-func TestFormerVotersCannotMoveAServerToTheirBranch(t *testing.T) {
+func TestForkWithNewVotersOutlastsContact(t *testing.T) {
 	t.Parallel()
-	original, fork := newBranches(t, 2)
+	original, fork := newBranches(t, archive, 2)
 	replaceVoter(fork, 2)
-	for range 10 {
-		fork.Advance()
-	}
-	mesh, expected := newMesh(t), original.Current()
-	peer, honest := joinServer(t, mesh, 0, fork, nil), joinServer(t, mesh, 1, original, nil)
-	honest.ComparePeer(t.Context(), peer.self)
-	err := honest.importSnapshot(t.Context(), expected, peer.self)
-	if err == nil || len(honest.obsolete) > 0 || original.Current() != expected {
-		t.Errorf("importSnapshot = %v with %d reports of an obsolete ledger, expected an error and none", err, len(honest.obsolete))
-	}
+	fork.Advance()
+	mesh := newMesh(t)
+	peer, forked := joinServer(t, mesh, 1, original, nil), joinServer(t, mesh, 0, fork, nil)
+	forked.requireAction(t, peer, certificate.Halt)
+	peer.requireAction(t, forked, certificate.Halt)
+}
+
+// Each side sees only former voters sign the other. A rule that stopped one would let former keys stop the archive.
+func TestLimitForksWithDisjointVotersOutlastContactUntilARecovery(t *testing.T) {
+	t.Parallel()
+	founded := membershiptest.New(1, 3)
+	original, fork := newBranches(t, founded, 2)
+	claim := membership.NewVoteClaim(founded.ID, founded.ServerKeys[2], "operator-0", 2)
+	fork.Advance(changeset.Change{Membership: &claim})
+	advanceEpochs(fork, 2)
+	mesh := newMesh(t)
+	left, right := joinMirror(t, mesh, 0, original), joinServer(t, mesh, 0, fork, nil)
+	left.requireAction(t, right, certificate.Report)
+	right.requireAction(t, left, certificate.Report)
+	original.Recover(certificate.Record{Generation: 1})
+	right.requireAction(t, left, certificate.Follow)
 }
 
 func TestEmptyLedgerImportsOnlyTheBranchOfItsAnchor(t *testing.T) {
 	t.Parallel()
-	original, fork := newBranches(t, 7)
+	original, fork := newBranches(t, archive, 7)
 	mesh := newMesh(t)
 	empty := joinServer(t, mesh, 2, ledgertest.Open(t, archive), nil)
-	empty.anchor.save(t.Context(), original.Current().Checkpoint(), nil)
+	empty.moveAnchor(t, original)
 	for operator, source := range []*ledgertest.Ledger{fork, original} {
-		claim := hint{operator, joinServer(t, mesh, operator, source, nil).self, source.Current().Header.Epoch}
-		_, err := empty.fetchNewerEpoch(t.Context(), empty.ledger.Current(), claim)
-		if (err == nil) != (source == original) {
+		if err := empty.fetchFromPeer(t, joinServer(t, mesh, operator, source, nil)); (err == nil) != (source == original) {
 			t.Fatalf("fetchNewerEpoch(isOriginal=%v) = %v", source == original, err)
 		}
 	}
-	forked := joinServer(t, mesh, 3, fork, nil)
-	forked.anchor = empty.anchor
-	if err := forked.checkAnchor(); !errors.Is(err, ErrObsoleteLedger) {
-		t.Errorf("checkAnchor = %v on the other branch, expected ErrObsoleteLedger", err)
+	forked := joinServer(t, mesh, 3, fork.Fork(), nil) // The import skips the anchor's epoch.
+	forked.moveAnchor(t, original)
+	if forked.checkAnchor(); !errors.Is(forked.CheckHalted(), ErrHalted) {
+		t.Errorf("CheckHalted = %v on the other branch, expected ErrHalted", forked.CheckHalted())
 	}
 }
 
-func TestSaveErrorLastsUntilTheAnchorIsWritten(t *testing.T) {
+func TestPeerThatWithholdsOrAltersTheAncestryHaltsNobody(t *testing.T) {
 	t.Parallel()
-	path := filepath.Join(t.TempDir(), "anchor.json")
-	if err := os.Mkdir(path, 0o700); err != nil {
-		t.Fatal(err)
-	}
-	checkpoint := ledgertest.Open(t, membershiptest.New(1, 1)).Current().Checkpoint()
-	store := newAnchorStore(path, trustfile.Anchor{}, slog.New(slog.DiscardHandler))
-	store.save(t.Context(), checkpoint, nil)
-	if store.GetSaveError() == nil {
-		t.Error("GetSaveError = nil, although a directory has the anchor's path")
-	}
-	if err := os.Remove(path); err != nil {
-		t.Fatal(err)
-	}
-	store.save(t.Context(), checkpoint, nil)
-	if err := store.GetSaveError(); err != nil {
-		t.Errorf("GetSaveError = %v after a successful write", err)
-	}
-}
-
-func TestRequiredEpochFollowsTheAnchorFileAndTheArchiveFile(t *testing.T) {
-	t.Parallel()
-	founded := membershiptest.New(1, 1)
-	source := ledgertest.Open(t, founded)
-	checkpoints := []certificate.Checkpoint{source.Current().Checkpoint()}
-	for range 3 {
-		checkpoints = append(checkpoints, source.Advance().Checkpoint())
-	}
-	encode := func(epoch int) []byte {
-		return trustfile.Anchor{ArchiveID: founded.ID, Checkpoint: checkpoints[epoch]}.Encode()
-	}
-	for name, testCase := range map[string]struct {
-		anchorFile   []byte
-		archiveEpoch int
-		expected     uint64
-	}{
-		"after init":         {encode(0), 0, 0},
-		"no anchor":          {nil, 0, 1},
-		"truncated anchor":   {encode(0)[:100], 0, 1},
-		"edited epoch":       {bytes.Replace(encode(3), []byte(`"epoch": 3`), []byte(`"epoch": 0`), 1), 0, 1},
-		"another archive":    {trustfile.Anchor{ArchiveID: archive.ID, Checkpoint: checkpoints[0]}.Encode(), 0, 1},
-		"CRLF":               {bytes.ReplaceAll(encode(3), []byte("\n"), []byte("\r\n")), 0, 3},
-		"later anchor":       {encode(3), 2, 3},
-		"later archive file": {encode(0), 2, 2},
+	for name, alter := range map[string]func(*certificate.Chain){
+		"absent":     func(chain *certificate.Chain) { chain.Ancestry = nil },
+		"other hash": func(chain *certificate.Chain) { chain.Ancestry.HeaderHash[0]++ },
+		"other path": func(chain *certificate.Chain) { chain.Ancestry.Path[0][0]++ },
 	} {
-		path := filepath.Join(t.TempDir(), "anchor.json")
-		if testCase.anchorFile != nil {
-			if err := os.WriteFile(path, testCase.anchorFile, 0o600); err != nil {
-				t.Fatal(err)
+		source, mesh := ledgertest.Open(t, archive), newMesh(t)
+		advanceEpochs(source, 3)
+		s := joinServer(t, mesh, 0, source.Fork(), nil)
+		advanceEpochs(source, 2*maxReplayedEpochCount)
+		chain, err := source.Chain(s.getEpoch())
+		if err != nil {
+			t.Fatal(err)
+		}
+		alter(&chain)
+		peer := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: chain}))
+		if action, err := s.compareWith(t, peer), s.fetchFromPeer(t, peer); action != certificate.Ignore || err == nil {
+			t.Errorf("%s: action=%q fetchNewerEpoch = %v, expected ignore and an error", name, action, err)
+		}
+	}
+}
+
+// requireHaltAfterImport checks that a server at fork refuses source, which has the same voters, and halts.
+func requireHaltAfterImport(t *testing.T, source, fork *ledgertest.Ledger, isBehindAnchor bool) {
+	t.Helper()
+	mesh, expected := newMesh(t), fork.Current()
+	peer, forked := joinServer(t, mesh, 1, source.Fork(), nil), joinServer(t, mesh, 0, fork, nil) // The peer has only its last certificate.
+	if isBehindAnchor {
+		forked.moveAnchor(t, source)
+	}
+	if err := forked.importFromPeer(t.Context(), peer); err == nil || fork.Current() != expected {
+		t.Fatalf("importSnapshot = %v at epoch=%d, expected an error at epoch=%d", err, forked.getEpoch(), expected.Header.Epoch)
+	}
+	forked.requireAction(t, peer, certificate.Halt)
+}
+
+func TestImportOverAnotherHistoryHalts(t *testing.T) {
+	t.Parallel()
+	save := func(l *ledgertest.Ledger) { publishFiles(l, "saved", 1) }
+	saveOther := func(l *ledgertest.Ledger) { l.Publish(map[string][]byte{"saved/00000": []byte("other")}) }
+	retire := func(l *ledgertest.Ledger) { l.Retire("test", "shared/00007") }
+	advance := func(l *ledgertest.Ledger) { l.Advance() }
+	for name, edits := range map[string]struct{ local, peer func(*ledgertest.Ledger) }{
+		"local save": {save, advance}, "peer's save": {advance, save}, "other bytes": {save, saveOther},
+		"local retirement": {retire, advance}, "peer's retirement": {advance, retire},
+	} {
+		for _, founded := range []membershiptest.Archive{archive, membershiptest.NewFormat2(4, 8)} {
+			for _, isBehindAnchor := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/format=%d/isBehindAnchor=%t", name, founded.Genesis.Members.Format, isBehindAnchor), func(t *testing.T) {
+					source := ledgertest.Open(t, founded)
+					publishFiles(source, "shared", 300)
+					fork := source.Fork()
+					edits.local(fork)
+					edits.peer(source)
+					source.RetireVersion("later", "shared/00008", 1)
+					source.Advance() // The header after the fork's last one would show the fork by its parent.
+					requireHaltAfterImport(t, source, fork, isBehindAnchor)
+				})
 			}
 		}
-		file := trustfile.File{Genesis: founded.Genesis, ArchiveID: founded.ID, Checkpoint: checkpoints[testCase.archiveEpoch]}
-		store, err := OpenAnchorStore(path, file, slog.New(slog.DiscardHandler))
-		if err != nil {
-			t.Fatalf("%s: %v", name, err)
-		}
-		if actual := store.RequiredEpoch(); actual != testCase.expected {
-			t.Errorf("%s: RequiredEpoch = %d, expected %d", name, actual, testCase.expected)
+	}
+}
+
+var addressChange = membership.Change{Kind: membership.SetAddress, Address: "https://example.org"}
+
+func TestImportOverALostChangeOfMembersHalts(t *testing.T) {
+	t.Parallel()
+	members, newKey := archive.Genesis.Members, membershiptest.DeriveKey("new").Public()
+	operator := members.Operators[3]
+	for _, lost := range []membership.Change{
+		addressChange,
+		{Kind: membership.AddPublisher, Keys: []signing.PublicKey{newKey}},
+		{Kind: membership.RevokePublisher, Keys: []signing.PublicKey{members.Publishers[0].Key}},
+		{Kind: membership.EditServers, Operator: operator.Name, Keys: operator.VoterCandidates[1:]},
+		{Kind: membership.EditServers, Operator: operator.Name, Servers: []membership.NewServer{{Key: newKey, Name: "new"}}},
+	} {
+		for _, founded := range []membershiptest.Archive{archive, membershiptest.NewFormat2(4, 8)} {
+			source, fork := ledgertest.Open(t, founded), ledgertest.Open(t, founded)
+			changeMembers(fork, lost)
+			advanceEpochs(source, 3)
+			changeMembers(source, membership.Change{Kind: membership.AddPublisher, Keys: []signing.PublicKey{membershiptest.DeriveKey("other").Public()}})
+			requireHaltAfterImport(t, source, fork, false)
 		}
 	}
+}
+
+func TestImportHidesALostChangeOfMembers(t *testing.T) {
+	t.Parallel()
+	source, fork := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	changeMembers(fork, addressChange)
+	fork.Advance()
+	advanceEpochs(source, 3)
+	for _, region := range []string{"eu", "us"} { // These advance the admin revision past that of the lost change.
+		changeMembers(source, membership.Change{Kind: membership.SetRegions, Regions: []string{region}})
+	}
+	requireHaltAfterImport(t, source, fork, false)
 }

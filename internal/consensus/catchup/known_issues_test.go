@@ -41,48 +41,6 @@ func TestKnownIssueIsolatedSnapshotForks(t *testing.T) {
 	})
 }
 
-func TestKnownIssueForkWithNewVotersOutlastsContact(t *testing.T) {
-	t.Parallel()
-	leavesFork := func(hasNewVoter bool) bool {
-		original, fork := newBranches(t, 2)
-		if hasNewVoter {
-			replaceVoter(fork, 2)
-		}
-		fork.Advance()
-		mesh := newMesh(t)
-		peer, forked := joinServer(t, mesh, 1, original, nil), joinServer(t, mesh, 0, fork, nil)
-		forked.ComparePeer(t.Context(), peer.self)
-		return len(forked.obsolete) > 0
-	}
-	if !leavesFork(false) {
-		t.Fatal("a fork with hasNewVoter=false is not reported as obsolete")
-	}
-	isObsolete := leavesFork(true)
-	knownissue.ExpectFailure(t, isObsolete, "isObsolete=%t after contact with the archive", isObsolete)
-}
-
-func TestKnownIssueReturningVoterUndoesARecovery(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		mesh := newMesh(t)
-		holder, recovered := createConflict(t, mesh)
-		voter := joinRecoveredVoter(t, mesh, 0, recovered)
-		publishFiles(recovered, "saved", 1)
-		voter.ComparePeer(t.Context(), joinServer(t, mesh, 1, holder.ledger, nil).self)
-		knownissue.ExpectFailure(t, len(voter.obsolete) == 0, "the ledger with the save of epoch=%d is abandoned", voter.getEpoch())
-	})
-}
-
-func TestKnownIssueRecoveryWithAClockBehindIsUndone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		mesh := newMesh(t)
-		holder, recovered := createConflict(t, mesh)
-		voter := joinServer(t, mesh, 0, recovered, nil)
-		voter.anchor.recordReset(time.Now().Add(-time.Hour))
-		voter.ComparePeer(t.Context(), holder.self)
-		knownissue.ExpectFailure(t, len(voter.obsolete) == 0, "obsoleteCount=%d after a comparison with a lost history of other voters", len(voter.obsolete))
-	})
-}
-
 func TestKnownIssueVoterDeniesItsCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		certified, behind := ledgertest.Open(t, archive), ledgertest.Open(t, archive)

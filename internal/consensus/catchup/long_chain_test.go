@@ -43,7 +43,7 @@ func TestChainHasAnyNumberOfFullPartsAndFewShortOnes(t *testing.T) {
 			t.Fatal(err)
 		}
 		state := s.ledger.Current()
-		snapshot, err := s.fetchSnapshot(t.Context(), state, state.Checkpoint(), peer.self)
+		snapshot, err := s.fetchDescendant(t.Context(), state, s.buildPosition(state), peer.self)
 		if test.expectedError == "" && (err != nil || len(snapshot.Chain.Transitions) != test.transitionCount) {
 			t.Errorf("transitionCount=%d error=%v, expected %d", len(snapshot.Chain.Transitions), err, test.transitionCount)
 		}

@@ -27,11 +27,6 @@ const (
 	ancestorsMethod   = "catchup.ancestors/1"   // ancestorsRequest -> array of header hashes
 	certificateMethod = "catchup.certificate/1" // epoch -> certificate.Certificate
 	locateMethod      = "catchup.locate/1"      // protocol.Digest -> a live path, or the empty string
-	conflictMethod    = "catchup.conflict/1"    // conflictReport, one-way
-	supersededMethod  = "catchup.superseded/1"  // certificate.Header -> bool
-	emptiedMethod     = "catchup.emptied/1"     // key of a lost history's holder -> bool
-	emptyProofMethod  = "catchup.empty-proof/1" // emptyLedgerClaim -> its holder's signature
-	descentMethod     = "catchup.descent/1"     // descentRequest -> bool
 )
 
 const maxRequestBytes = 16 << 10
@@ -44,18 +39,16 @@ type status struct {
 	HasProposal bool `cbor:"3,keyasint,omitempty"`
 	// Lease is present only in the answer to leaseRequest.
 	Lease *lease.Grant `cbor:"8,keyasint,omitempty"`
-	// HeaderHash is that of Epoch. It is present only in the answer to headerRequest, and earlier releases omit it.
+	// HeaderHash is that of Epoch. It is present only in the answer to headerRequest.
 	HeaderHash *signing.Hash `cbor:"9,keyasint,omitempty"`
 	// MayBeRestored means that the server is in its restore delay. It too is present only in the answer to headerRequest.
 	MayBeRestored bool `cbor:"10,keyasint,omitempty"`
-	// HeaderUnixMilli is the time of the header with HeaderHash, and is present only with that.
-	HeaderUnixMilli int64 `cbor:"11,keyasint,omitempty"`
 
 	// latency is the time that the call took. It is not transmitted.
 	latency time.Duration
 }
 
-// statusRequest is empty, leaseRequest or headerRequest. A server of the first release ignores its elements.
+// statusRequest is empty, leaseRequest or headerRequest.
 type statusRequest []bool
 
 var (
@@ -72,6 +65,9 @@ type epochResponse[Set changeset.Set | cbor.RawMessage] struct {
 type snapshotRequest struct {
 	AfterEpoch     uint64       `cbor:"1,keyasint"`
 	MembershipRoot signing.Hash `cbor:"2,keyasint"`
+	// OwnEpoch is that of the header whose ancestry the answer proves.
+	OwnEpoch     uint64 `cbor:"3,keyasint,omitempty"`
+	OmitsMembers bool   `cbor:"4,keyasint,omitempty"`
 }
 
 type ancestorsRequest struct {
@@ -97,11 +93,6 @@ func (s *Service) registerHandlers() {
 	})
 	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
 	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
-	registerHandler(s.network, supersededMethod, transport.PriorityBulk, s.answerSuperseded)
-	registerHandler(s.network, descentMethod, transport.PriorityBulk, s.answerDescent)
-	registerHandler(s.network, emptiedMethod, transport.PriorityBulk, func(holder signing.PublicKey) (bool, error) { return s.isHolderEmptied(holder), nil })
-	s.network.Handle(emptyProofMethod, transport.Options{MaxBytes: maxRequestBytes}, s.handleEmptyProof)
-	s.network.Handle(conflictMethod, transport.Options{MaxBytes: maxConflictReportBytes, Priority: transport.PriorityBulk}, s.handleConflictReport)
 }
 
 func registerHandler[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(Request) (Response, error)) {
@@ -149,19 +140,10 @@ func (s *Service) answerStatus(request statusRequest) status {
 	if slices.Equal(request, headerRequest) {
 		answer.MayBeRestored = s.mayBeRestored.Load()
 		if stored, err := s.ledger.Certificate(answer.Epoch); err == nil {
-			answer.HeaderHash, answer.HeaderUnixMilli = new(stored.Header.Hash()), stored.Header.UnixMilli
+			answer.HeaderHash = new(stored.Header.Hash())
 		}
 	}
 	return answer
-}
-
-// findHeaderHash returns nil if the ledger lacks the certificate of epoch.
-func (s *Service) findHeaderHash(epoch uint64) *signing.Hash {
-	stored, err := s.ledger.Certificate(epoch)
-	if err != nil {
-		return nil
-	}
-	return new(stored.Header.Hash())
 }
 
 func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessage], err error) {
@@ -175,11 +157,14 @@ func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessa
 func (s *Service) serveSnapshot(request snapshotRequest) (snapshotResponse, error) {
 	state := s.ledger.Current()
 	chain, err := s.ledger.ChainTo(state, request.AfterEpoch, certificate.MaxChainPartBytes)
+	if err == nil && request.OwnEpoch != request.AfterEpoch {
+		chain.Ancestry, err = state.History.Prove(request.OwnEpoch, chain.Latest.Header)
+	}
 	if err != nil {
 		return snapshotResponse{}, err
 	}
 	response := snapshotResponse{Chain: chain, IsPartial: chain.Latest.Header.Epoch < state.Header.Epoch}
-	if !response.IsPartial && request.MembershipRoot != state.Header.MembershipRoot {
+	if !response.IsPartial && !request.OmitsMembers && request.MembershipRoot != state.Header.MembershipRoot {
 		response.Members = state.Members
 	}
 	return response, nil

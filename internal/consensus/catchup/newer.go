@@ -12,7 +12,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -21,8 +20,6 @@ import (
 
 // ErrNoPage is wrapped by the error of a [NewerEpoch] tree for a page that no peer has supplied.
 var ErrNoPage = errors.New("no peer has supplied a manifest page of the newest epoch")
-
-var errNewerEpochLost = errors.New("a recovery has lost an epoch that this server had verified, but not stored")
 
 const (
 	// slowFetchDelay is how long a fetch of a certified epoch runs before reads consult that epoch.
@@ -51,29 +48,8 @@ type NewerEpoch struct {
 	Locate func(ctx context.Context, digest protocol.Digest, isValid func(path string) bool)
 
 	pages *lru.Cache[signing.Hash, *manifest.Page]
-	// nextVoterSetHash and unixMilli are those of the epoch's header.
+	// nextVoterSetHash is that of the epoch's header.
 	nextVoterSetHash signing.Hash
-	unixMilli        int64
-}
-
-// isContradictedBy reports whether a header of epoch is dated too late for an ancestor of n, as after a recovery that lost n.
-func (n *NewerEpoch) isContradictedBy(epoch uint64, unixMilli int64) bool {
-	return epoch <= n.Epoch && unixMilli > n.unixMilli+maxProposerClockSkew.Milliseconds()
-}
-
-// isLost reports whether a quorum of the voters of both state and n contradicts n, and has not signed it. The answers were
-// requested after n was verified, so no clock alone has that result.
-func (n *NewerEpoch) isLost(state *ledger.State, answers []peerStatus) bool {
-	nonSigners := map[signing.PublicKey]bool{}
-	for _, answer := range answers {
-		hasNotSigned := answer.Epoch+1 < n.Epoch || (answer.Epoch < n.Epoch && !answer.HasProposal)
-		if hasNotSigned && answer.IsReady && slices.Contains(state.Voters, answer.peer) && n.isContradictedBy(answer.Epoch, answer.HeaderUnixMilli) {
-			nonSigners[answer.peer] = true
-		}
-	}
-	// A ledger that has stored no such epoch may be on a full disk, where the services would not start again.
-	return n.isContradictedBy(state.Header.Epoch, state.Header.UnixMilli) && len(nonSigners) >= state.Voters.QuorumSize() &&
-		n.nextVoterSetHash == state.Header.NextVoterSetHash
 }
 
 // newerEpochTracker holds the newest certified epoch that is ahead of the ledger.
@@ -82,8 +58,6 @@ type newerEpochTracker struct {
 	// mutex serializes the writers of current, and guards changed.
 	mutex   sync.Mutex
 	changed chan struct{}
-	// lost ends the service, since the known epoch of a running one never decreases.
-	lost chan struct{}
 }
 
 func (t *newerEpochTracker) getChanged() <-chan struct{} {
@@ -128,7 +102,7 @@ func (s *Service) recordCertifiedHeader(header certificate.Header, peer signing.
 	s.newer.current.Store(&NewerEpoch{
 		Epoch: header.Epoch, Tree: manifest.Tree{Root: header.ManifestRoot, Source: source},
 		FailFastTree: manifest.Tree{Root: header.ManifestRoot, Source: failFastSource{source}}, Locate: source.locate, pages: source.pages,
-		nextVoterSetHash: header.NextVoterSetHash, unixMilli: header.UnixMilli,
+		nextVoterSetHash: header.NextVoterSetHash,
 	})
 	close(s.newer.changed)
 	s.newer.changed = make(chan struct{})

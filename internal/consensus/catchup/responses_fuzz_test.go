@@ -4,13 +4,14 @@ import (
 	"context"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // FuzzResponses replaces the answer of one method. The ledger keeps its epoch or reaches the certified one.
 func FuzzResponses(f *testing.F) {
-	methods, source := []string{epochMethod, snapshotMethod, pagesMethod}, ledgertest.Open(f, archive)
+	methods, source := []string{epochMethod, snapshotMethod, pagesMethod, ancestorsMethod}, ledgertest.Open(f, archive)
 	publishFiles(source, "a", 2)
 	certified, honest := source.Current().Header, joinServer(f, newMesh(f), 0, source, nil)
 	epochAnswer, epochErr := honest.serveEpoch(1)
@@ -19,7 +20,7 @@ func FuzzResponses(f *testing.F) {
 	if epochErr != nil || snapshotErr != nil || pagesErr != nil {
 		f.Fatal(epochErr, snapshotErr, pagesErr)
 	}
-	for index, seed := range []any{epochAnswer, snapshot, pages} {
+	for index, seed := range []any{epochAnswer, snapshot, pages, []signing.Hash{certified.ParentHash}} {
 		f.Add(uint8(index), signing.Encode(seed))
 	}
 	f.Fuzz(func(t *testing.T, methodIndex uint8, data []byte) {
@@ -31,7 +32,9 @@ func FuzzResponses(f *testing.F) {
 			return response, nil
 		})
 		s := joinServer(t, mesh, 1, ledgertest.Open(t, archive), nil)
-		state, fetch := s.ledger.Current(), s.importSnapshot
+		state, fetch := s.ledger.Current(), func(ctx context.Context, _ *ledger.State, _ signing.PublicKey) error {
+			return s.importFromPeer(ctx, peer)
+		}
 		if replacedMethod == epochMethod {
 			fetch = s.fetchNextEpoch
 		}

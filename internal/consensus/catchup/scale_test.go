@@ -113,7 +113,7 @@ func BenchmarkScale(b *testing.B) {
 		measure(b, name, 1, func(int) {
 			s.poll(b.Context(), s.pickPeers(2*1), 1)
 			if s.getEpoch() < peer.getEpoch() {
-				requireNoError(b, s.importSnapshot(b.Context(), follower.Current(), peer.self))
+				requireNoError(b, s.importFromPeer(b.Context(), peer))
 			}
 		})
 		s.waitUntilEqual(b, source)

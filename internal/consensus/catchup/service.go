@@ -25,6 +25,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
@@ -39,8 +40,8 @@ type Config struct {
 	Addresses AddressBook
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
-	// Key is the private key of Self. Without it, the server cannot prove that its ledger is empty.
-	Key *signing.PrivateKey
+	// Halts outlasts the service.
+	Halts *HaltStore
 	// Prepare runs once the ledger has caught up, and restores whatever else answers depend on.
 	// [Service.Ready] is closed after it.
 	Prepare func(context.Context)
@@ -53,25 +54,22 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	self      signing.PublicKey
-	key       *signing.PrivateKey
 	ledger    *ledger.Ledger
 	network   transport.Network
 	anchor    *AnchorStore
 	addresses AddressBook
 	logger    *slog.Logger
 
-	// obsolete ends Run.
-	obsolete   chan obsoleteLedger
-	isObsolete atomic.Bool
+	halts *HaltStore
+	// generation is that of the ledger when the service was created.
+	generation uint64
+	// historyChanges ends Run.
+	historyChanges    chan historyChange
+	isChangingHistory atomic.Bool
 	// conflictingPeers carries a peer whose epoch does not follow from the ledger's.
 	conflictingPeers chan signing.PublicKey
-	// emptiedHolders has the key of each holder of a lost history that has since answered from an empty ledger.
-	emptiedHolders sync.Map
-	relay          claimRelay
-	// refusedHeaders has each header that checkRestoredEpoch has refused.
-	refusedHeaders sync.Map
-	// reportLimiter bounds the repetitions of a conflictReport.
-	reportLimiter *rate.Limiter
+	// conflicts maps each member for which the last decision was [certificate.Report] to its reason.
+	conflicts sync.Map
 	// comparisonCount is the number of running calls of ComparePeer.
 	comparisonCount atomic.Int32
 
@@ -114,15 +112,14 @@ func New(config Config) (*Service, error) {
 	}
 	metrics := promauto.With(config.Metrics)
 	s := &Service{
-		self: config.Self, key: config.Key, ledger: config.Ledger, network: config.Network, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		anchor: config.Anchor, addresses: config.Addresses, obsolete: make(chan obsoleteLedger, 1), conflictingPeers: make(chan signing.PublicKey, 1),
-		peers:  peerTable{operators: map[int]*operatorRecord{}},
-		relay:  claimRelay{claims: map[signing.PublicKey]map[signing.PublicKey]*relayedClaim{}},
+		self: config.Self, ledger: config.Ledger, network: config.Network, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		anchor: config.Anchor, addresses: config.Addresses, historyChanges: make(chan historyChange, 1), conflictingPeers: make(chan signing.PublicKey, 1),
+		peers: peerTable{operators: map[int]*operatorRecord{}},
+		halts: cmp.Or(config.Halts, &HaltStore{}), generation: membership.GetGeneration(config.Ledger.Current().Header.Epoch),
 		hinted: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),
 		readyToVote: make(chan struct{}), downtime: config.Downtime, prepare: config.Prepare,
-		newer: newerEpochTracker{changed: make(chan struct{}), lost: make(chan struct{}, 1)}, lookups: make(chan struct{}, maxLookupCount),
+		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
 		locationLimiter:    rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
-		reportLimiter:      rate.NewLimiter(rate.Every(comparisonIntervalPerVoter), 1),
 		certificateFetches: make(chan struct{}, maxCertificateFetchCount),
 		syncs: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "mirrormesh_catchup_attempts_total", Help: "Attempts to fetch a newer epoch, by outcome: change_set, tree or failed.",
@@ -137,7 +134,6 @@ func New(config Config) (*Service, error) {
 	if err := s.anchor.detectEmptiedServer(s.getEpoch(), config.DataDirectory); err != nil {
 		return nil, fmt.Errorf("create the catch-up service: %w", err)
 	}
-	s.anchor.loadRestoredEpoch(s.getEpoch())
 	if s.addresses == nil {
 		s.addresses = emptyAddressBook{}
 	}
@@ -149,18 +145,16 @@ func New(config Config) (*Service, error) {
 	return s, nil
 }
 
-// Run fetches newer epochs until ctx ends, [ErrObsoleteLedger] is detected or the [NewerEpoch] is lost, and returns after its
+// Run fetches newer epochs until ctx ends or it returns [ErrObsoleteLedger] or [ErrNewGeneration], and returns after its
 // goroutines have. Call it once.
 func (s *Service) Run(ctx context.Context) error {
 	defer close(s.stopped)
-	if err := s.checkAnchor(); err != nil {
-		return err
-	}
+	s.checkAnchor()
 	var workers sync.WaitGroup
 	workerCtx, cancel := context.WithCancel(ctx)
 	defer workers.Wait()
 	defer cancel()
-	for _, work := range []func(context.Context){s.followHints, s.serveRefreshes, s.becomeReady, s.confirmEmptiedLedger, s.maintainAnchor, s.comparePeers, s.contactOldestServer} {
+	for _, work := range []func(context.Context){s.followHints, s.serveRefreshes, s.becomeReady, s.confirmEmptiedLedger, s.maintainAnchor, s.comparePeers, s.contactOldestServer, s.watchGeneration} {
 		workers.Go(func() { work(workerCtx) })
 	}
 	select {
@@ -170,13 +164,12 @@ func (s *Service) Run(ctx context.Context) error {
 			s.anchor.saveWithCommits(context.WithoutCancel(ctx), state.Checkpoint(), state.Certificate.Commits, anchor.PeerAddresses)
 		}
 		return nil
-	case <-s.newer.lost:
-		return errNewerEpochLost
-	case obsolete := <-s.obsolete:
-		cancel() // maintainAnchor must not overwrite the proven checkpoint.
-		// That is before the anchor only if the ledger's own voters have certified that the anchor is on a fork.
-		s.anchor.save(context.WithoutCancel(ctx), obsolete.proven, s.listPeerAddresses(s.ledger.Current()))
-		return obsolete.err
+	case change := <-s.historyChanges:
+		cancel() // maintainAnchor must not overwrite the target.
+		if change.target != nil {
+			s.anchor.save(context.WithoutCancel(ctx), *change.target, s.listPeerAddresses(s.ledger.Current()))
+		}
+		return change.err
 	}
 }
 

@@ -27,7 +27,7 @@ func TestImportReplacesAPeerThatAnswersJustBeforeTheTimeout(t *testing.T) {
 			joinServer(t, mesh, 2, other, nil)
 			slowPeer, importer := joinServer(t, mesh, 1, source, delayPages), joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
 			startedAt := time.Now()
-			err := importer.importSnapshot(t.Context(), importer.ledger.Current(), slowPeer.self)
+			err := importer.importFromPeer(t.Context(), slowPeer)
 			if elapsed := time.Since(startedAt); err != nil || (elapsed < 2*time.Second) != hasOtherSource {
 				t.Errorf("hasOtherSource=%t: importSnapshot = %v, elapsed=%v", hasOtherSource, err, elapsed)
 			}

@@ -2,13 +2,11 @@ package catchup
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -73,7 +71,7 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) boo
 				readyCount++
 			}
 		}
-		if time.Since(startedAt) < isolatedStartDelay && s.detectLostHistory(ctx, state, answers) {
+		if time.Since(startedAt) < isolatedStartDelay && s.detectLostHistory(ctx, answers) {
 			return false
 		}
 		s.awaitClaim(ctx, claimedEpoch)
@@ -99,15 +97,15 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) boo
 	return false
 }
 
-// detectLostHistory compares with one peer whose answer contradicts state, and reports whether the ledger is obsolete.
-// A peer on a shorter history causes no fetch, so the server would otherwise answer from the lost one.
-func (s *Service) detectLostHistory(ctx context.Context, state *ledger.State, answers []peerStatus) bool {
-	index := slices.IndexFunc(answers, func(answer peerStatus) bool { return s.isOnOtherHistory(answer.status) })
-	if index < 0 {
-		return false
+// detectLostHistory compares with one peer whose answer contradicts the ledger, and reports whether another history replaces that.
+// A peer on a shorter history causes no fetch, so the server would otherwise answer without having halted.
+func (s *Service) detectLostHistory(ctx context.Context, answers []peerStatus) bool {
+	if index := slices.IndexFunc(answers, func(answer peerStatus) bool { return s.isOnOtherHistory(answer.status) }); index >= 0 {
+		ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
+		defer cancel()
+		s.compareHistories(ctx, answers[index].peer)
 	}
-	_, err := s.fetchComparison(ctx, state, answers[index].peer, certificateTimeout)
-	return errors.Is(err, ErrObsoleteLedger)
+	return s.isChangingHistory.Load()
 }
 
 // awaitClaim waits for epoch while an import runs or the ledger advances, for no more steps than

@@ -57,9 +57,6 @@ func (l *Ledger) pruneCertificates(writes batch, currentEpoch, nextEpoch uint64)
 	if firstRecentEpoch <= l.findFirstRecentEpoch(currentEpoch) {
 		return nil
 	}
-	if err := l.pruneMembershipRoots(writes); err != nil {
-		return err
-	}
 	endEpoch := min(firstRecentEpoch, currentEpoch)
 	writes.deleteRange([]byte(emptyEpochPrefix), makeEpochKey(emptyEpochPrefix, endEpoch))
 	startEpoch, isStored, err := getDecoded[uint64](l.database, firstPrunedEpochKey)

@@ -65,7 +65,6 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		}
 		l.markGarbage(writes, result.ObsoletePages)
 		writeCertificate(writes, certificate.Transition{Certificate: next, NextVoters: result.Members.VoterSet()})
-		writeMembershipRoots(writes, state.Header, header)
 		if err := l.pruneCertificates(writes, state.Header.Epoch, header.Epoch); err != nil {
 			return err
 		}

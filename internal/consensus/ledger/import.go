@@ -129,7 +129,6 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 		if !latest.Header.ChangesVoters() {
 			writeCertificate(writes, certificate.Transition{Certificate: latest})
 		}
-		writeMembershipRoots(writes, state.Header, latest.Header)
 		if err := l.pruneCertificates(writes, state.Header.Epoch, latest.Header.Epoch); err != nil {
 			return err
 		}

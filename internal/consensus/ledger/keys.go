@@ -24,8 +24,7 @@ const (
 	discardedPrefix   = "r"  // ID -> indexRecord: an object that left a stage without being committed
 	setPrefix         = "s"  // epoch -> changeset.Set, if it is recent and not empty
 	transitionPrefix  = "t"  // epoch -> certificate.Transition
-
-	membershipRootPrefix = "m" // epoch -> membership root, before and after each change of it
+	// Earlier releases left keys with the prefix "m", which nothing reads.
 )
 
 var (

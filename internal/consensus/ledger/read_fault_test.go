@@ -74,10 +74,9 @@ func swapHeadVersion(t *testing.T, path string, version int) (previous int) {
 	return previous
 }
 
-// The released programs refuse any version but 1, and delete a ledger of version 1 that they cannot decode.
-func TestHeadOfAnUpgradedArchiveHasItsFormatAsTheVersion(t *testing.T) {
+func TestHeadHasTheFormatAsItsVersionAndALaterOneIsRefused(t *testing.T) {
 	t.Parallel()
-	for _, testCase := range []struct{ genesisFormat, format, expected int }{{1, 1, 1}, {1, 2, 2}, {2, 2, 1}, {2, 3, 3}} {
+	for _, testCase := range []struct{ genesisFormat, format, expected int }{{1, 1, 1}, {1, 2, 2}, {2, 2, 2}, {2, 3, 3}} {
 		path, expected := filepath.Join(t.TempDir(), "ledger"), testCase.expected
 		founded := membershiptest.NewCustom(1, 1, membership.DefaultPolicy(), func(founding *membership.Founding) { founding.Format = testCase.genesisFormat })
 		l := ledgertest.OpenDirectory(t, founded, path, ledger.Options{})
@@ -89,8 +88,8 @@ func TestHeadOfAnUpgradedArchiveHasItsFormatAsTheVersion(t *testing.T) {
 		requireNoError(t, l.Close())
 		afterCommit := swapHeadVersion(t, path, 1)
 		requireNoError(t, ledgertest.OpenDirectory(t, founded, path, ledger.Options{}).Close())
-		if afterOpening := swapHeadVersion(t, path, membership.LatestFormat+1); afterCommit != expected || afterOpening != expected {
-			t.Errorf("version=%d after a commit and %d after opening version 1, expected %d", afterCommit, afterOpening, expected)
+		if swapHeadVersion(t, path, membership.LatestFormat+1); afterCommit != expected {
+			t.Errorf("version=%d after a commit, expected %d", afterCommit, expected)
 		}
 		before, _ := filepath.Glob(filepath.Join(path, "*"))
 		_, err := ledger.Open(path, founded.Genesis, ledger.Options{})

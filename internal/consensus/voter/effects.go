@@ -109,7 +109,7 @@ func (s *Service) sendAll(envelopes []epoch.Envelope) {
 
 func (s *Service) commitDecision(decision epoch.Decision) {
 	header := decision.Certificate.Header
-	if header.Epoch <= s.config.Ledger.Current().Header.Epoch || (s.config.IsSuperseded != nil && s.config.IsSuperseded(header)) {
+	if header.Epoch <= s.config.Ledger.Current().Header.Epoch {
 		return
 	}
 	// No other voter remembers a sole voter's epoch, and its anchor follows its ledger. So nobody learns of one that the ledger lacks.

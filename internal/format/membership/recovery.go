@@ -56,6 +56,7 @@ func (a RecoveryAuthority) CheckSigners(signers map[signing.PublicKey]bool) erro
 func Recover(base *Membership, baseEpoch, firstEpoch uint64, removedServers []signing.PublicKey) (*Membership, error) {
 	next := base.clone()
 	if !next.HasFormat(4) {
+		next.AdminRevision++
 		if err := next.upgradeFormat(4); err != nil {
 			return nil, err
 		}

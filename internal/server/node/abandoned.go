@@ -11,7 +11,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -45,8 +44,9 @@ type lostChange struct {
 func (n *node) abandonLedger() error {
 	err := errors.Join(os.RemoveAll(n.getBackupPath()), os.RemoveAll(filepath.Join(n.config.DataDirectory, voter.StateDirectoryName)))
 	var paths []string
+	anchor, _ := n.anchor.GetCertificate()
 	n.visitDamagedLedgers(func(path string, damaged *ledger.Ledger) {
-		if damaged.Current().Header.Epoch < n.anchor.RequiredEpoch() || errors.Is(n.anchor.CheckLedger(damaged), catchup.ErrObsoleteLedger) {
+		if hash, err := damaged.Current().History.FindHeaderHash(anchor.Header.Epoch); err != nil || hash != anchor.Header.Hash() {
 			paths = append(paths, path)
 		}
 	})

@@ -12,10 +12,8 @@ import (
 	"testing/synctest"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 func TestControlRoutesNeedTheTokenOfThisServer(t *testing.T) {
@@ -69,39 +67,26 @@ func (m *machine) fetchHistoryError() string {
 	return status.(ControlStatus).HistoryError
 }
 
-func TestControlStatusNamesTheHolderOfAnotherHistory(t *testing.T) {
-	t.Parallel()
-	m, holder := createMachine(t), membershiptest.DeriveKey("holder").Public().String()
-	m.require(os.WriteFile(m.getAnchorPath()+".conflict", []byte(holder), 0o600))
-	if actual := m.fetchHistoryError(); !strings.Contains(actual, holder) {
-		t.Errorf("HistoryError=%q, expected it to name holder=%s", actual, holder)
-	}
-}
-
-func TestRemovedHolderOfAnotherHistoryStopsNoChange(t *testing.T) {
-	t.Parallel()
-	m, holder := createMachine(t), membershiptest.DeriveKey("holder").Public()
-	m.require(os.WriteFile(m.getAnchorPath()+".conflict", []byte(holder.String()), 0o600))
-	m.editLedger(func(l *ledgertest.Ledger) {
-		for _, change := range []membership.Change{{Servers: []membership.NewServer{{Key: holder, Name: "holder"}}}, {Keys: []signing.PublicKey{holder}}} {
-			state := l.Current()
-			change.Kind, change.Operator = membership.EditServers, state.Members.Operators[0].Name
-			change, _ = state.Members.DraftChange(change, state.Header.Epoch)
-			change.LastValidEpoch = 100
-			signed := membership.SignedChange{Change: change}.Endorse(soleArchive.ID, soleArchive.AdminKey, soleArchive.OperatorKeys[0])
-			l.Advance(changeset.Change{Membership: &signed})
-		}
-	})
-	if actual := m.fetchHistoryError(); actual != "" {
-		t.Errorf("HistoryError=%q, expected none", actual)
-	}
-}
-
 func TestControlStatusNamesTheMarkerOfAnEmptiedSoleVoter(t *testing.T) {
 	t.Parallel()
 	m := createMachine(t)
 	m.require(os.WriteFile(m.getAnchorPath()+".emptied", nil, 0o600))
 	if actual := m.fetchHistoryError(); !strings.Contains(actual, "server.key.json.emptied") {
 		t.Errorf("HistoryError=%q, expected it to name the marker", actual)
+	}
+}
+
+func TestLedgerThatContradictsItsAnchorHaltsAcrossRestartsAndIsKept(t *testing.T) {
+	t.Parallel()
+	m := createMachine(t)
+	m.copyTo(t).editLedger(func(l *ledgertest.Ledger) {
+		m.require(trustfile.Anchor{ArchiveID: soleArchive.ID, Checkpoint: l.Advance().Checkpoint()}.Save(m.getAnchorPath()))
+	})
+	m.editLedger(func(l *ledgertest.Ledger) { l.Publish(map[string][]byte{"fork": nil}); l.Advance() })
+	running := m.start(Options{})
+	m.waitUntil("the server halts", func() bool { return strings.Contains(m.readLog(), "msg=halting") })
+	running.stop()
+	if actual := m.fetchHistoryError(); !strings.Contains(actual, "mirrormesh recover") || len(m.listPaths("ledger.abandoned*")) > 0 {
+		t.Errorf("HistoryError=%q, expected it to name the command, and no abandoned ledger", actual)
 	}
 }

@@ -174,7 +174,7 @@ func (n *node) supervise(ctx context.Context) error {
 			n.logger.Info("stopped")
 			return nil
 		}
-		if errors.Is(err, errReconfigured) || errors.Is(err, errRetryDamagedLedger) || errors.Is(err, errAnchorWritable) {
+		if errors.Is(err, errReconfigured) || errors.Is(err, catchup.ErrNewGeneration) || errors.Is(err, errRetryDamagedLedger) || errors.Is(err, errAnchorWritable) {
 			continue
 		}
 		if _, isStartError := errors.AsType[startError](err); isStartError && isFirstStart {

@@ -3,15 +3,12 @@ package node
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
@@ -107,28 +104,5 @@ func TestUnreadableBackupFailsOnlyAStartWithoutAnAnchor(t *testing.T) {
 		if _, anchorErr := os.Stat(m.getAnchorPath()); (err == nil) != hasAnchor || (anchorErr == nil) != hasAnchor {
 			t.Errorf("hasAnchor=%t: openLedger = %v, and Stat of the anchor = %v", hasAnchor, err, anchorErr)
 		}
-	}
-}
-
-func TestAbandonedLedgerIsReportedDespiteAStoredCertificateOfIt(t *testing.T) {
-	t.Parallel()
-	m := createMachine(t)
-	fork := m.copyTo(t)
-	var last certificate.Certificate
-	fork.editLedger(func(l *ledgertest.Ledger) { last = l.Publish(map[string][]byte{"fork/new": []byte("new")}).Certificate })
-	m.editLedger(func(l *ledgertest.Ledger) {
-		l.Publish(map[string][]byte{"other": nil})
-		m.require(trustfile.Anchor{ArchiveID: soleArchive.ID, Checkpoint: l.Advance().Checkpoint()}.Save(m.getAnchorPath()))
-		m.require(l.AddCertificate(last))
-	})
-	directory := m.joinPath("data", ledgerDirectory+".abandoned-1")
-	m.require(os.Rename(fork.joinPath("data", ledgerDirectory), directory))
-	m.start(Options{})
-	m.waitUntil("the ledger is reported or deleted", func() bool {
-		_, err := os.Stat(directory)
-		return err != nil || strings.Contains(m.readLog(), lostChangesName)
-	})
-	if _, err := os.Stat(filepath.Join(directory, lostChangesName)); err != nil {
-		t.Error(err)
 	}
 }

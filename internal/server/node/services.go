@@ -103,9 +103,13 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	}
 	s.violations = violation.NewMonitor(s.policy)
 	s.Network = applyWrapper(n.options.WrapNetwork, s.violations.WatchNetwork(s.transport, gossip.MethodExchange, gossip.MethodPush, auditor.MethodChallenge))
+	halts, err := catchup.OpenHaltStore(n.config.DataDirectory, n.logger)
+	if err != nil {
+		return err
+	}
 	s.Catchup, err = catchup.New(catchup.Config{
 		Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Anchor: n.anchor, Addresses: s.transport, Logger: n.logger, Metrics: s.metrics,
-		Key: &n.key, Prepare: s.restoreEvidence, Downtime: n.measureDowntime(s.Ledger.Current()), DataDirectory: n.config.DataDirectory,
+		Halts: halts, Prepare: s.restoreEvidence, Downtime: n.measureDowntime(s.Ledger.Current()), DataDirectory: n.config.DataDirectory,
 	})
 	if err != nil {
 		return err
@@ -146,7 +150,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 			return s.catalog.FindNewerPurges(ctx, state)
 		},
 		HasAbandonedLedger: n.hasUnreportedLedger,
-		Ready: s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
+		Ready:              s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -190,23 +194,18 @@ func (n *node) buildStorage(s *Services) (err error) {
 	return nil
 }
 
-// checkHistory returns an error while another history may replace the ledger. The removal of its holder counts as a block.
 func (n *node) checkHistory(s *Services) error {
-	return cmp.Or(s.Catchup.CheckObsolete(), s.Catchup.CheckSoleVote(), n.anchor.CheckConflict(func(holder signing.PublicKey) bool {
-		members := s.Ledger.Current().Members
-		index, isMember := members.FindServer(holder)
-		return s.transport.IsBlocked(holder) || (isMember && members.Servers[index].State == membership.ServerRemoved)
-	}))
+	return cmp.Or(s.Catchup.CheckHalted(), s.Catchup.CheckSoleVote())
 }
 
 func (n *node) buildVoter(s *Services) (err error) {
 	anchorCertificate, anchorPeers := n.anchor.GetCertificate()
 	s.Voter, err = voter.New(voter.Config{
-		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: n.anchor.NewVoterIncarnation(),
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
 		CheckHistory: func() error { return n.checkHistory(s) }, IsEmptied: n.anchor.IsEmptied, ConfirmLedger: s.Catchup.ConfirmLedger,
 		Ready: s.Catchup.ReadyToVote(), RequiredEpoch: n.anchor.RequiredEpoch(), AnchorCertificate: anchorCertificate, AnchorPeers: anchorPeers,
-		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh, IsSuperseded: s.Catchup.IsSuperseded,
+		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict, LoadEvidence: s.Gossip.Evidence,
 		IsDraining:   s.Holdings.IsDraining,
 		CheckInbound: func(ctx context.Context) error { return s.transport.CheckInbound(ctx, n.config.Peer.Address) },
@@ -277,7 +276,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
 			GetSpareBytes: s.Holdings.SpareBytes, HasSpareInodes: s.Holdings.HasSpareInodes,
 		},
-		Inbound: s.inbound,
+		Inbound:  s.inbound,
 		Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
 		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
 		IsClaimant: func(server signing.PublicKey, id content.ID) bool {
