@@ -85,13 +85,8 @@ func (s *Signer) useRules(use func(state *ledger.State)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := s.config.Ledger.Current()
-	if previous := s.rules.GetEpoch(); state.Header.Epoch > previous {
-		changesVoters := state.Header.ChangesVoters()
-		if !changesVoters && state.Header.Epoch > previous+1 {
-			chain, err := s.config.Ledger.ChainTo(state, previous, 1)
-			changesVoters = err != nil || len(chain.Transitions) > 0
-		}
-		s.rules.Advance(time.Since(s.startedAt), state.Header.Epoch, changesVoters)
+	if state.Header.Epoch > s.rules.GetEpoch() {
+		s.rules.Advance(time.Since(s.startedAt), state.Header.Epoch, state.Header.ChangesVoters())
 		s.signalChange()
 	}
 	use(state)

@@ -56,14 +56,16 @@ func New(now time.Duration, epoch uint64) *State {
 // GetEpoch returns the newest verified epoch.
 func (s *State) GetEpoch() uint64 { return s.entries[len(s.entries)-1].epoch }
 
-// Advance records a later verified epoch. changesVoters is set if it, or one that it skips, changes the voters.
+// Advance records a later verified epoch. It may skip a change of voters: a quorum of the new voters has then
+// verified that change, in order to certify the next epoch.
 //
 // While statements are outstanding, the deadline is a whole lifetime away, so that a collection which
 // began before this epoch still succeeds. Otherwise it is in the past, and commands do not wait.
 func (s *State) Advance(now time.Duration, epoch uint64, changesVoters bool) {
 	if changesVoters {
 		// The former voters do not acknowledge. They stopped signing when they locked this change.
-		s.horizon, s.minEpoch = now+freshness.Lifetime, max(s.minEpoch, epoch)
+		// Earlier deadlines are void: a new voter has fixed them without knowing their statements.
+		s.entries, s.horizon, s.minEpoch = nil, now+freshness.Lifetime, max(s.minEpoch, epoch)
 	}
 	next := entry{epoch, s.horizon}
 	if s.horizon > now {

@@ -39,6 +39,8 @@ type meshClock struct {
 	// reportedOffset is added to the local clock in this server's own sample. It is majorityOffset while
 	// too few clocks answer for a new one, so that a corrected clock stays corrected, and otherwise 0.
 	reportedOffset atomic.Int64
+	// boundedOffset is the last result of computeBoundedOffset.
+	boundedOffset atomic.Pointer[time.Duration]
 
 	mutex             sync.Mutex
 	samples           map[signing.PublicKey]clockSample
@@ -91,6 +93,7 @@ func (c *meshClock) detectStepLocked() bool {
 		c.majorityOffset -= step
 	}
 	clear(c.samples)
+	c.boundedOffset.Store(nil)
 	c.samplingStartedAt = monotonic
 	return true
 }
@@ -127,6 +130,7 @@ func (c *meshClock) addSample(members *membership.Membership, peer signing.Publi
 
 func (c *meshClock) updateOffsets(members *membership.Membership) {
 	voterCount, offsets := len(members.VoterSet()), c.selectVoterOffsets(members, 0)
+	c.boundedOffset.Store(computeBoundedOffset(offsets, voterCount))
 	if len(offsets) >= minOutvotingClockCount {
 		c.storeMajority(offsets)
 		storeMedian(&c.voterOffset, offsets)
@@ -224,9 +228,7 @@ func storeMedian(target *atomic.Int64, offsets []time.Duration) {
 	if len(offsets) == 0 {
 		return
 	}
-	slices.Sort(offsets)
-	// Of an even count it is the midpoint, so that two equal groups of clocks agree on one time.
-	median := (offsets[(len(offsets)-1)/2] + offsets[len(offsets)/2]) / 2
+	median := computeMedian(offsets)
 	if median.Abs() < minClockOffset {
 		median = 0
 	}

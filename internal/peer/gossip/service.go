@@ -66,6 +66,8 @@ type Config struct {
 // Service is one server's gossip. It is safe for concurrent use. Callbacks run on its
 // goroutines, possibly several at once, and must not block.
 type Service struct {
+	VoterClock VoterClock
+
 	config           Config
 	self             signing.PublicKey
 	directory        string
@@ -122,7 +124,7 @@ func New(config Config) (*Service, error) {
 		peersChanged:  make(chan struct{}, 1), synced: make(chan struct{}),
 		introductions: make(chan signing.PublicKey, bootstrapBatchSize),
 	}
-	s.metrics = newMetrics(config.Metrics, s)
+	s.VoterClock, s.metrics = VoterClock{s.clock}, newMetrics(config.Metrics, s)
 	if err := durable.MakeDirectory(s.directory); err != nil {
 		// A full disk must not stop the server. Reports then stay in memory.
 		config.Logger.Warn("cannot create the gossip directory", "error", err)
