@@ -35,6 +35,7 @@ test: build
 test-upgrades:
 	go test ./test/compatibility -count=1 -timeout 30m -run Upgrade -release 3b09a2e -format 1
 	go test ./test/compatibility -count=1 -timeout 30m -run Upgrade -release 420af68 -format 2
+	go test ./test/compatibility -count=1 -timeout 30m -run Upgrade -release 29ef398 -format 3
 
 # Measures the table of docs/development/performance.md with its peers. benchmarks/run.sh lists the variables.
 benchmark: build

@@ -1,14 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 // maxNamedPathCount bounds the paths in the text of an [ExtraPathsError].
@@ -53,28 +55,28 @@ func (p *publication) planDeletions(ctx context.Context) (err error) {
 	return extra
 }
 
+// listExtraFiles scans the manifest itself, since [Client.Walk] would ask for a proof of freshness.
 func (p *publication) listExtraFiles(ctx context.Context) (extra []plannedFile, _ error) {
-	isSource := p.sources.isFile
-	for file, err := range p.client.Walk(ctx, p.options.Directory, p.planEpoch) {
-		switch {
-		case errors.Is(err, ErrNotFound):
-		case err != nil:
-			return nil, err
-		case isSource[file.Path]:
-		case p.options.isExcluded(file.Path):
-			for parent := path.Dir(file.Path); parent != "."; parent = path.Dir(parent) {
-				if isSource[parent] {
-					return nil, fmt.Errorf("%w, since %q is excluded and therefore kept", newKindConflictError(parent), file.Path)
+	directory, _ := parseDirectory(p.options.Directory) // Publish has checked it.
+	var conflict error
+	err := p.client.scanManifest(ctx, protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(directory)}, AsOf: p.planEpoch}, func(entry manifest.Entry) bool {
+		switch object := entry.Object; {
+		case p.sources.isFile[entry.Path]:
+		case p.options.isExcluded(entry.Path):
+			for parent := path.Dir(entry.Path); parent != "."; parent = path.Dir(parent) {
+				if p.sources.isFile[parent] {
+					conflict = fmt.Errorf("%w, since %q is excluded and therefore kept", newKindConflictError(parent), entry.Path)
 				}
 			}
 		default:
 			extra = append(extra, plannedFile{
-				PublishedFile: PublishedFile{Path: file.Path, Action: ActionDelete, Size: file.Size, BLAKE3: file.BLAKE3, SHA256: file.SHA256},
-				prior:         changeset.Version{AddedEpoch: file.AddedEpoch}, isPending: true,
+				PublishedFile: PublishedFile{Path: entry.Path, Action: ActionDelete, Size: object.Size, BLAKE3: object.ID, SHA256: object.SHA256},
+				prior:         changeset.Version{AddedEpoch: entry.AddedEpoch}, isPending: true,
 			})
 		}
-	}
-	return extra, nil
+		return conflict == nil
+	})
+	return extra, cmp.Or(err, conflict)
 }
 
 // findDeletionFrom returns the first path to delete that is not before start, or "".

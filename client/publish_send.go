@@ -43,7 +43,7 @@ type changeSender struct {
 	silentCount  int
 }
 
-func (s *changeSender) isLarge() bool { return s.byteCount > expectedChangeBytesPerSecond }
+func (s *changeSender) isLarge() bool { return s.byteCount > protocol.MaxSmallChangeBytes }
 
 // postRebasedChange is postChange for a change that target has just rejected as fenced. Of a large one it sends only signed, if that suffices.
 func (s *changeSender) postRebasedChange(ctx context.Context, target *server, change changeset.Change, signed signing.Signed[changeset.Submission]) ([]byte, error) {

@@ -24,6 +24,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/governance"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
@@ -149,7 +150,8 @@ func checkEvidence(ctx context.Context, t *testing.T, archive *client.Client, di
 	}
 }
 
-// checkKeys has the stored voter certify a stored change, and a file from the stored publisher.
+// checkKeys has the stored voter certify a stored change, and a file from the stored publisher if the format is the latest.
+// A fixture has no admin key, so only the upgrade from a release's programs changes the format.
 func checkKeys(ctx context.Context, t *testing.T, archive *client.Client, directory string) {
 	change, err := governance.LoadChangeFile(filepath.Join(directory, "change.json"))
 	requireSuccess(t, err)
@@ -158,6 +160,19 @@ func checkKeys(ctx context.Context, t *testing.T, archive *client.Client, direct
 	key, err := client.LoadKey(filepath.Join(directory, "publisher.key"))
 	requireSuccess(t, err)
 	open := func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("new")), nil }
-	_, err = archive.NewPublisher(key).Publish(ctx, []client.SourceFile{{Path: "new", Size: 3, Open: open}}, client.PublishOptions{})
+	members, err := archive.FetchMembership(ctx)
 	requireSuccess(t, err)
+	_, err = archive.NewPublisher(key).Publish(ctx, []client.SourceFile{{Path: "new", Size: 3, Open: open}}, client.PublishOptions{})
+	if members.Format == membership.LatestFormat {
+		requireSuccess(t, err)
+	} else {
+		requireUpgradeRefusal(t, err)
+	}
+}
+
+func requireUpgradeRefusal(t *testing.T, err error) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), "mirrormesh admin upgrade") {
+		t.Fatalf("publish before the upgrade: err=%v, expected one that names the command", err)
+	}
 }

@@ -6,25 +6,22 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
 var (
-	releaseRevision = flag.String("release", "", "Git `revision` to upgrade from (default: skip the rolling upgrade)")
+	releaseRevision = flag.String("release", "", "Git `revision` to upgrade from (default: skip the upgrade)")
 	releaseFormat   = flag.Int("format", 1, "`format` of the archive before the upgrade; the release must support it")
 	acceleration    = flag.Int("accelerate", 5, "divide the policy's intervals by this factor")
 	seed            = flag.Uint64("seed", 1, "seed of the keys and the workload")
@@ -35,14 +32,12 @@ const maxInterruptedWriteAge = 10 * time.Second
 
 var cancellationPattern = regexp.MustCompile(`context canceled|terminated signal received`)
 
-// mixedMesh starts each server from the programs that a symbolic link names at that moment.
-type mixedMesh struct {
+// upgradedMesh starts each server from the programs that a symbolic link names at that moment.
+type upgradedMesh struct {
 	*testnet.Network
 	t *testing.T
 	// releaseDirectory and currentDirectory hold the two builds. linkPath is the network's binary directory.
 	releaseDirectory, currentDirectory, linkPath string
-	// startedNames lists the servers that were started since all were last verified.
-	startedNames []string
 }
 
 func runShell(t *testing.T, script string, arguments ...string) {
@@ -55,7 +50,7 @@ func runShell(t *testing.T, script string, arguments ...string) {
 }
 
 // startReleasedMesh builds both versions, and starts every server from the release.
-func startReleasedMesh(t *testing.T) *mixedMesh {
+func startReleasedMesh(t *testing.T) *upgradedMesh {
 	if *releaseRevision == "" {
 		t.Skip("needs -release REVISION and the Git history, and takes minutes")
 	}
@@ -69,7 +64,7 @@ func startReleasedMesh(t *testing.T) *mixedMesh {
 			requireSuccess(t, os.RemoveAll(directory))
 		}
 	})
-	m := &mixedMesh{t: t, releaseDirectory: filepath.Join(directory, "release"), currentDirectory: filepath.Join(directory, "current"), linkPath: filepath.Join(directory, "bin")}
+	m := &upgradedMesh{t: t, releaseDirectory: filepath.Join(directory, "release"), currentDirectory: filepath.Join(directory, "current"), linkPath: filepath.Join(directory, "bin")}
 	runShell(t, `go build -trimpath -o "$1/" ./cmd/...`, m.currentDirectory)
 	runShell(t, `git archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath -buildvcs=false -o "$3/" ./cmd/...`, *releaseRevision, t.TempDir(), m.releaseDirectory)
 	requireSuccess(t, os.Symlink(m.releaseDirectory, m.linkPath))
@@ -82,60 +77,15 @@ func startReleasedMesh(t *testing.T) *mixedMesh {
 	return m
 }
 
-func (m *mixedMesh) newContext() context.Context {
+func (m *upgradedMesh) newContext() context.Context {
 	ctx, cancel := context.WithTimeout(m.t.Context(), waitTimeout+10*time.Minute/time.Duration(*acceleration))
 	m.t.Cleanup(cancel)
 	return ctx
 }
 
-// applyWith applies a fault that starts servers, with the programs of binaryDirectory.
-func (m *mixedMesh) applyWith(binaryDirectory string, apply func(...string) error, names ...string) {
-	m.t.Helper()
-	requireSuccess(m.t, errors.Join(os.Remove(m.linkPath), os.Symlink(binaryDirectory, m.linkPath), apply(names...)))
-	m.startedNames = append(m.startedNames, names...)
-	requireSuccess(m.t, testnet.WaitUntilReady(m.newContext(), m.State().Select(testnet.Server.IsRunning)))
-}
-
-// restartWith restarts servers one at a time, each on the data that its previous version wrote.
-func (m *mixedMesh) restartWith(binaryDirectory string, servers []testnet.Server) {
-	m.t.Helper()
-	for _, name := range testnet.Names(servers) {
-		requireSuccess(m.t, m.Stop(name))
-		m.applyWith(binaryDirectory, m.Start, name)
-	}
-	// A server that has attested answers challenges. Every auditor's next attestation then has the
-	// audits that failed during the restarts, and no later one can add such a failure.
-	m.waitForNewAttestations()
-	m.waitForNewAttestations()
-}
-
-// waitForNewAttestations waits until every honest server has an attestation of every other that was signed after
-// the call. Meanwhile a server may be unverified only for the audits that it missed while it was stopped.
-func (m *mixedMesh) waitForNewAttestations() {
-	m.t.Helper()
-	missedAuditCauses := []audit.Cause{audit.CauseOpenChallenge, audit.CausePublicRead, audit.CauseAwaitingAudit}
-	honest, ctx, startTime := m.State().Select(testnet.Server.IsResponsive), m.newContext(), time.Now()
-	requireSuccess(m.t, testnet.WaitForEach(ctx, honest, func(observer testnet.Server) error {
-		reports, err := observer.FetchServers(ctx)
-		if err != nil {
-			return testnet.Fatal(err)
-		}
-		for _, server := range honest {
-			report := reports[server.ID]
-			isExcused := slices.Contains(m.startedNames, server.Name) && slices.Contains(missedAuditCauses, audit.Cause(report.Cause))
-			if !report.AttestedAt.After(startTime) {
-				err = fmt.Errorf("%s has attested_at=%s, expected a time after %s", server.Name, report.AttestedAt, startTime)
-			} else if report.State != testnet.StateVerified && !isExcused {
-				return testnet.Fatal(fmt.Errorf("%s is %+v after the start of %v, expected verified", server.Name, report, m.startedNames))
-			}
-		}
-		return err
-	}))
-}
-
 // requireAllStayVerified waits until every honest server reports every other as verified, and
 // requires that this lasts for two pass lifetimes.
-func (m *mixedMesh) requireAllStayVerified(phase string) {
+func (m *upgradedMesh) requireAllStayVerified(phase string) {
 	m.t.Helper()
 	honest, ctx := m.State().Select(testnet.Server.IsResponsive), m.newContext()
 	requireSuccess(m.t, testnet.WaitForState(ctx, honest, honest, testnet.StateVerified))
@@ -150,12 +100,11 @@ func (m *mixedMesh) requireAllStayVerified(phase string) {
 			}
 		}
 	}
-	m.startedNames = nil
 	m.t.Logf("%s: %d servers stayed verified", phase, len(honest))
 }
 
 // startRecorder runs the client library of one version. stop ends the record and returns its path.
-func (m *mixedMesh) startRecorder(binaryDirectory string, recorderSeed uint64) (stop func() string) {
+func (m *upgradedMesh) startRecorder(binaryDirectory string, recorderSeed uint64) (stop func() string) {
 	path := binaryDirectory + ".jsonl"
 	command := exec.CommandContext(m.t.Context(), filepath.Join(binaryDirectory, testnet.TestnetBinaryName), "record", "--dir", m.Directory(),
 		"--duration", "24h", "--output", path, "--seed", strconv.FormatUint(recorderSeed, 10), "--read-rate", "20", "--files", "64")
@@ -175,41 +124,7 @@ func (m *mixedMesh) startRecorder(binaryDirectory string, recorderSeed uint64) (
 	}
 }
 
-func TestRollingUpgradeKeepsEveryPromise(t *testing.T) {
-	m := startReleasedMesh(t)
-	stopReleaseRecorder, stopCurrentRecorder := m.startRecorder(m.releaseDirectory, *seed), m.startRecorder(m.currentDirectory, *seed+1)
-	// Each half has 5 voters and 2 other servers, so every quorum needs both versions.
-	var halves [2][]testnet.Server
-	voters := m.State().Select(func(server testnet.Server) bool { return server.Voter })
-	for index, server := range append(voters, m.State().Select(func(server testnet.Server) bool { return !server.Voter })...) {
-		halves[index%2] = append(halves[index%2], server)
-	}
-	m.restartWith(m.currentDirectory, halves[0])
-	m.requireAllStayVerified("half upgraded")
-
-	// Each version refills an empty disk from the mixed mesh, and excludes a cheat of the other.
-	for index, binaryDirectory := range []string{m.currentDirectory, m.releaseDirectory} {
-		wiped, cheat := halves[index][5], halves[index][6]
-		m.applyWith(binaryDirectory, m.Wipe, wiped.Name)
-		m.applyWith(binaryDirectory, func(names ...string) error { return m.SetByzantine("equivocate-inventory", names...) }, cheat.Name)
-		requireSuccess(t, testnet.WaitForState(m.newContext(), m.State().Select(testnet.Server.IsResponsive), []testnet.Server{cheat}, testnet.StateExcluded))
-		requireSuccess(t, m.Kill(cheat.Name))
-	}
-	// Three operators fail until the others have started to repair.
-	failed := []testnet.Server{halves[0][3], halves[0][4], halves[1][4]}
-	requireSuccess(t, m.Kill(testnet.Names(failed)...))
-	m.requireAllStayVerified("half upgraded, three voters down")
-	m.applyWith(m.currentDirectory, m.Start, testnet.Names(failed)...)
-
-	m.restartWith(m.currentDirectory, halves[1][:6])
-	m.requireAllStayVerified("upgraded")
-	m.restartWith(m.releaseDirectory, halves[0][:2])
-	m.requireAllStayVerified("two rolled back")
-
-	m.checkRecords(stopReleaseRecorder(), stopCurrentRecorder())
-}
-
-func (m *mixedMesh) checkRecords(paths ...string) {
+func (m *upgradedMesh) checkRecords(paths ...string) {
 	program := filepath.Join(m.currentDirectory, testnet.TestnetBinaryName)
 	output, err := exec.CommandContext(m.t.Context(), program, append([]string{"check"}, paths...)...).CombinedOutput()
 	m.t.Logf("%s", output)
@@ -218,22 +133,57 @@ func (m *mixedMesh) checkRecords(paths ...string) {
 	}
 }
 
-func TestUpgradeOfServersAndFormatFailsNoReadOrSave(t *testing.T) {
+// recordWorkload runs the client library of one version while every server stays verified, and allows it no failure.
+func (m *upgradedMesh) recordWorkload(phase, binaryDirectory string, recorderSeed uint64) (recordPath string) {
+	stopRecorder := m.startRecorder(binaryDirectory, recorderSeed)
+	m.requireAllStayVerified(phase)
+	stopTime := time.Now()
+	recordPath = stopRecorder()
+	requireNoFailure(m.t, recordPath, stopTime)
+	return recordPath
+}
+
+// downloadArchive returns a new directory with every live file.
+func (m *upgradedMesh) downloadArchive() string {
+	directory := filepath.Join(m.t.TempDir(), "copy")
+	_, err := m.RunProduct(m.newContext(), "get", "-r", "/", "-o", directory)
+	requireSuccess(m.t, err)
+	return directory
+}
+
+// The manual's procedure: stop every server, replace the programs, start the servers, and upgrade the format.
+func TestUpgradeKeepsEveryFileAndPromise(t *testing.T) {
 	m := startReleasedMesh(t)
-	stopReleaseRecorder, stopCurrentRecorder := m.startRecorder(m.releaseDirectory, *seed), m.startRecorder(m.currentDirectory, *seed+1)
-	m.requireAllStayVerified("released")
-	m.restartWith(m.currentDirectory, m.State().Servers)
-	m.requireAllStayVerified("upgraded")
-	releaseStopTime := time.Now()
-	releaseRecord := stopReleaseRecorder() // The release's publisher does not support the new format.
-	_, err := m.RunProduct(m.newContext(), "admin", "upgrade", "--key", m.State().AdminKey, "--yes")
+	releaseRecord := m.recordWorkload("released", m.releaseDirectory, *seed)
+	// A save follows every change that the stopped recorder left pending.
+	sourcePath, certificatePath := filepath.Join(t.TempDir(), "source"), filepath.Join(t.TempDir(), "certificate.json")
+	requireSuccess(t, os.WriteFile(sourcePath, []byte("saved"), 0o600))
+	_, err := m.Publish(m.newContext(), sourcePath, "before-upgrade", "--certificate", certificatePath)
 	requireSuccess(t, err)
-	m.requireAllStayVerified("new format")
-	currentStopTime := time.Now()
-	currentRecord := stopCurrentRecorder()
-	m.checkRecords(releaseRecord, currentRecord)
-	requireNoFailure(t, releaseRecord, releaseStopTime)
-	requireNoFailure(t, currentRecord, currentStopTime)
+	releasedCopy := m.downloadArchive()
+	checkStoredData := func(phase string) {
+		m.requireAllStayVerified(phase)
+		runShell(t, `diff -r "$1" "$2"`, releasedCopy, m.downloadArchive())
+		_, err := m.RunProduct(m.newContext(), "certificate", "verify", certificatePath)
+		requireSuccess(t, err)
+	}
+
+	names := testnet.Names(m.State().Servers)
+	requireSuccess(t, errors.Join(m.Stop(names...), os.Remove(m.linkPath), os.Symlink(m.currentDirectory, m.linkPath), m.Start(names...)))
+	// An empty disk is refilled and a cheat is excluded in the old format.
+	mirrors := m.State().Select(func(server testnet.Server) bool { return !server.Voter })
+	requireSuccess(t, testnet.WaitUntilReady(m.newContext(), m.State().Servers))
+	requireSuccess(t, errors.Join(m.Wipe(mirrors[0].Name), m.SetByzantine("equivocate-inventory", mirrors[1].Name)))
+	requireSuccess(t, testnet.WaitForState(m.newContext(), m.State().Select(testnet.Server.IsResponsive), mirrors[1:2], testnet.StateExcluded))
+	requireSuccess(t, m.Kill(mirrors[1].Name))
+	checkStoredData("new programs")
+	_, err = m.Publish(m.newContext(), sourcePath, "refused")
+	requireUpgradeRefusal(t, err)
+
+	_, err = m.RunProduct(m.newContext(), "admin", "upgrade", "--key", m.State().AdminKey, "--yes")
+	requireSuccess(t, err)
+	checkStoredData("new format")
+	m.checkRecords(releaseRecord, m.recordWorkload("new workload", m.currentDirectory, *seed+1))
 }
 
 // isInterruptedWrite reports whether the only error of a recent write is that its recorder was stopped at stopTime.

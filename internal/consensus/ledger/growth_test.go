@@ -44,9 +44,11 @@ func TestOnlyTheManifestGrowsUnderSteadyPublishing(t *testing.T) {
 	for _, epoch := range []uint64{2 * step, 4 * step} {
 		advanceTo(epoch)
 		retainedEpochCount := int((ledger.PageRetention + time.Minute) / (10 * time.Second))
+		// The table has one row for each of the last ValidEpochCount publications. An epoch rewrites its first and its last path.
+		tablePageCount := 6*retainedEpochCount + int(min(epoch, archive.Genesis.Policy.ValidEpochCount))/8
 		for prefix, limit := range map[string]int{
 			ledger.CertificatePrefix: step + changeCount, ledger.SetPrefix: ledger.RecentSetCount,
-			ledger.GarbagePrefix: retainedEpochCount, ledger.PagePrefix: 4*retainedEpochCount + int(epoch)/8,
+			ledger.GarbagePrefix: retainedEpochCount, ledger.PagePrefix: 4*retainedEpochCount + int(epoch)/8 + tablePageCount,
 		} {
 			if actual := l.CountKeys(t, prefix); actual > limit {
 				t.Errorf("epoch=%d: prefix=%q has keyCount=%d, expected at most %d", epoch, prefix, actual, limit)

@@ -121,11 +121,15 @@ func TestOnlyRecentChangeSetsAreKept(t *testing.T) {
 	}
 }
 
-func countPages(t *testing.T, tree manifest.Tree) int {
+// countPages counts the pages of the manifest and the table of state.
+func countPages(t *testing.T, state *ledger.State) (pageCount int) {
 	t.Helper()
-	hashes, err := tree.FindPagesNotIn(manifest.Tree{})
-	requireNoError(t, err)
-	return len(hashes)
+	for _, tree := range []manifest.Tree{state.Tree, manifest.Tree(state.Table)} {
+		hashes, err := tree.FindPagesNotIn(manifest.Tree{})
+		requireNoError(t, err)
+		pageCount += len(hashes)
+	}
+	return pageCount
 }
 
 func TestUnreferencedPagesAreDeletedAfterRetention(t *testing.T) {
@@ -159,7 +163,7 @@ func TestUnreferencedPagesAreDeletedAfterRetention(t *testing.T) {
 	if _, _, err := old.Latest("a/00100"); !errors.Is(err, manifest.ErrMissingPage) {
 		t.Errorf("expired root: err=%v, expected ErrMissingPage", err)
 	}
-	if actual, expected := l.CountKeys(t, ledger.PagePrefix), countPages(t, l.Tree()); actual != expected || l.CountKeys(t, ledger.GarbagePrefix) != 0 {
+	if actual, expected := l.CountKeys(t, ledger.PagePrefix), countPages(t, l.Current()); actual != expected || l.CountKeys(t, ledger.GarbagePrefix) != 0 {
 		t.Errorf("pageCount=%d garbageListCount=%d, expected %d and 0", actual, l.CountKeys(t, ledger.GarbagePrefix), expected)
 	}
 	requireNoError(t, verifyIndex(t, l.Ledger))
@@ -182,7 +186,7 @@ func TestInterruptedImportFetchesNoPageTwice(t *testing.T) {
 			return fetchFrom(source.Ledger)(ctx, hashes)
 		})
 	}
-	if actual, expected := int(pageCount.Load()), countPages(t, source.Tree()); actual != expected || attemptCount < 4 || l.Current().Header.Epoch != 1 {
+	if actual, expected := int(pageCount.Load()), countPages(t, source.Current()); actual != expected || attemptCount < 4 || l.Current().Header.Epoch != 1 {
 		t.Errorf("fetched %d pages in %d attempts to epoch=%d, expected %d in at least 4 to epoch 1", actual, attemptCount, l.Current().Header.Epoch, expected)
 	}
 	requireNoError(t, verifyIndex(t, l.Ledger))

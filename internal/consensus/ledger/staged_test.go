@@ -258,7 +258,7 @@ func TestStageSurvivesABackupAndItsPagesAreCollectedAfterTheCommit(t *testing.T)
 		now = now.Add(2 * ledger.PageRetention)
 		l.Advance()
 	}
-	expected := countPages(t, l.Tree()) + countPages(t, manifest.Tree(l.Current().Table))
+	expected := countPages(t, l.Current())
 	if actual := l.CountKeys(t, ledger.PagePrefix); actual != expected || l.Current().Header.FileCount != 500 {
 		t.Errorf("pageCount=%d fileCount=%d, expected %d and 500", actual, l.Current().Header.FileCount, expected)
 	}

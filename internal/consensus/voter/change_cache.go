@@ -100,7 +100,7 @@ func (c *changeCache) add(added *cachedChange) *cachedChange {
 		if cached.hash == added.hash {
 			return cached
 		}
-		if bytes.Equal(cached.change.Files.Publication.Payload, added.change.Files.Publication.Payload) {
+		if cached.change.Files.Publication.Signature == added.change.Files.Publication.Signature {
 			variantCount++
 		}
 	}

@@ -42,7 +42,7 @@ func (l requestLimiter) readBody(body io.Reader) (data []byte, chargedBytes int6
 	return data, chargedBytes, err
 }
 
-// ServeHTTP serves [protocol.ChangesRoute].
+// ServeHTTP serves [protocol.ChangesRoute] and [protocol.RebaseRoute].
 func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if request.Method != http.MethodPost {
 		w.Header().Set("Allow", http.MethodPost)
@@ -53,7 +53,10 @@ func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	data, chargedBytes, err := s.requestSlots.readBody(http.MaxBytesReader(w, request.Body, changeset.MaxChangeBytes))
 	defer s.requestSlots.Release(chargedBytes)
 	var change changeset.Change
-	if err == nil {
+	byteCount := len(data)
+	if err == nil && request.URL.Query().Has(protocol.RebaseParameter) {
+		change, byteCount, err = s.fencedChanges.takeRebasedChange(s.config.Ledger.ArchiveID(), data)
+	} else if err == nil {
 		change, err = signing.Decode[changeset.Change](data)
 	}
 	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
@@ -61,14 +64,23 @@ func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		http.Error(w, fmt.Sprintf("the change exceeds %d bytes", changeset.MaxChangeBytes), http.StatusRequestEntityTooLarge)
 	case errors.Is(err, ErrBusy):
 		writeUnavailable(w, err)
+	case errors.Is(err, errNotCached):
+		http.Error(w, err.Error(), http.StatusNotFound)
 	case err != nil:
 		http.Error(w, "read change: "+err.Error(), http.StatusBadRequest)
 	default:
-		s.serveChange(request.Context(), w, change)
+		s.serveChange(request.Context(), w, change, byteCount)
 	}
 }
 
-func (s *Service) serveChange(ctx context.Context, w http.ResponseWriter, change changeset.Change) {
+func (s *Service) serveChange(ctx context.Context, w http.ResponseWriter, change changeset.Change, byteCount int) {
+	if change.Files != nil && change.Files.BaseEpoch == nil {
+		// Only fences keep an abandoned change from undoing a later command.
+		writeResult(w, protocol.ChangeResult{Rejection: &changeset.Rejection{
+			Code: changeset.CodeInvalid, Message: "changing files needs format=4: install a later release of mirrormesh, and have the admins run `mirrormesh admin upgrade`",
+		}})
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	appliedEpoch, err := s.Submit(ctx, change)
@@ -81,8 +93,15 @@ func (s *Service) serveChange(ctx context.Context, w http.ResponseWriter, change
 		writeUnavailable(w, err)
 		return
 	}
-	w.Header().Set("Content-Type", "application/cbor")
-	_, _ = w.Write(signing.Encode(protocol.ChangeResult{Epoch: appliedEpoch, Rejection: rejection})) // A client that left resubmits.
+	if isRejection && rejection.Code == changeset.CodeFenced {
+		s.fencedChanges.addChange(change.Files, byteCount)
+	}
+	writeResult(w, protocol.ChangeResult{Epoch: appliedEpoch, Rejection: rejection})
+}
+
+func writeResult(w http.ResponseWriter, result protocol.ChangeResult) {
+	w.Header().Set("Content-Type", protocol.ContentType)
+	_, _ = w.Write(signing.Encode(result)) // A client that left resubmits.
 }
 
 func writeUnavailable(w http.ResponseWriter, err error) {

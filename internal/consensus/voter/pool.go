@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -124,8 +123,9 @@ func (p *pool) add(entry *poolEntry, epoch uint64) error {
 	return nil
 }
 
+// hasSamePublication compares the signatures, since only its publisher can give a publication another base epoch.
 func (e *poolEntry) hasSamePublication(other *poolEntry) bool {
-	return other.change.Files != nil && bytes.Equal(e.change.Files.Publication.Payload, other.change.Files.Publication.Payload)
+	return other.change.Files != nil && e.change.Files.Publication.Signature == other.change.Files.Publication.Signature
 }
 
 // isCharged is false for a submitted change of the membership. Any server forwards those for anyone,

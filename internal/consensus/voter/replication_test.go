@@ -150,10 +150,10 @@ func TestReplicatedChangeIsNotProposedWithoutASubmission(t *testing.T) {
 
 func TestCacheEvictsFromTheLargestAccount(t *testing.T) {
 	var cache changeCache
-	addChange := func(id, payload byte, account int) *cachedChange {
+	addChange := func(id, signature byte, account int) *cachedChange {
 		added := &cachedChange{hash: signing.Hash{id}, byteCount: changeset.MaxSetBytes, account: account}
 		added.change.Files = &changeset.FileChange{}
-		added.change.Files.Publication.Payload = []byte{payload}
+		added.change.Files.Publication.Signature[0] = signature
 		return cache.add(added)
 	}
 	first, _, third := addChange(255, 255, 0), addChange(254, 255, 1), addChange(253, 255, 1)

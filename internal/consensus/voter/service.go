@@ -191,6 +191,7 @@ type Service struct {
 	finishedJobs  chan struct{}
 	stopped       chan struct{}
 	requestSlots  requestLimiter
+	fencedChanges fencedCache
 	bulkCheckSlot chan struct{}
 	// accountSlots holds, by account, the channel that admits one waiter for bulkCheckSlot.
 	accountSlots sync.Map
@@ -233,7 +234,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, key: config.Key.Public(), startedAt: time.Now(),
 		events: make(chan func()), enqueued: make(chan *poolEntry, maxLocalEntryCount), stopped: make(chan struct{}),
-		requestSlots: newRequestLimiter(), bulkCheckSlot: make(chan struct{}, 1), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
+		requestSlots: newRequestLimiter(), fencedChanges: newFencedCache(), bulkCheckSlot: make(chan struct{}, 1), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
 	}
 	s.application, s.finishedJobs = &application{Service: s}, make(chan struct{}, 1)
 	s.diskFailures.reports = map[signing.PublicKey]diskReport{}

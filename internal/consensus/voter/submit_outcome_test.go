@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,6 +28,7 @@ func TestServerThatCannotRefreshReturnsNoRejection(t *testing.T) {
 func TestRedundantLargeChangeIsAnsweredOnAQuietMesh(t *testing.T) {
 	runCluster(t, 4, 4, nil, func(c *cluster) {
 		var submitters sync.WaitGroup
+		var staleCount atomic.Int32
 		for serverIndex := range 2 {
 			operations := make([]changeset.Operation, 500)
 			for index := range operations {
@@ -37,12 +39,17 @@ func TestRedundantLargeChangeIsAnsweredOnAQuietMesh(t *testing.T) {
 			submitters.Go(func() {
 				ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 				defer cancel()
-				if _, err := c.servers[serverIndex].Submit(ctx, change); err != nil {
+				_, err := c.servers[serverIndex].Submit(ctx, change)
+				if rejection, ok := errors.AsType[*changeset.Rejection](err); ok && rejection.Code == changeset.CodeStale {
+					staleCount.Add(1)
+				} else if err != nil {
 					t.Errorf("Submit(serverIndex=%d) = %v", serverIndex, err)
 				}
 			})
 		}
-		submitters.Wait()
+		if submitters.Wait(); staleCount.Load() != 1 {
+			t.Errorf("staleCount=%d, expected 1: an equal effect is no success", staleCount.Load())
+		}
 	})
 }
 

@@ -15,7 +15,7 @@ type directoryFixture struct {
 	archive membershiptest.Archive
 }
 
-func newDirectoryFixture(t *testing.T, archive membershiptest.Archive) directoryFixture {
+func newDirectoryFixture(t testing.TB, archive membershiptest.Archive) directoryFixture {
 	f := directoryFixture{changesettest.NewMemoryState(archive.Genesis), archive}
 	advance(t, f.MemoryState, f.signChange(nil, add("directory/a"), add("directory/b"), add("file")))
 	return f

@@ -13,6 +13,8 @@ const (
 	RebaseRoute = ChangesRoute + "?" + RebaseParameter
 	// RebaseParameter distinguishes the two routes.
 	RebaseParameter = "rebase"
+	// MaxSmallChangeBytes bounds a change that a client sends whole again, and so no server keeps for [RebaseRoute].
+	MaxSmallChangeBytes = 32 << 10
 	// MaxChangeResultSize bounds an encoded [ChangeResult], in bytes.
 	MaxChangeResultSize = 64 << 10
 )

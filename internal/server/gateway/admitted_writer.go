@@ -10,7 +10,7 @@ import (
 
 // admittedRouteClasses holds the POST routes that a busy link never refuses, with the class of their responses.
 var admittedRouteClasses = map[string]pacing.Class{
-	protocol.UploadRoute: pacing.Reserved, protocol.ChangesRoute: pacing.Reserved, protocol.IntentsRoute: pacing.Reserved, challenge.Route: pacing.Verifying,
+	protocol.UploadRoute: pacing.Reserved, protocol.ChangesRoute: pacing.Reserved, challenge.Route: pacing.Verifying,
 }
 
 // admittedResponseWriter paces the body of an [http.Handler] without an admission.
