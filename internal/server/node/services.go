@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/intent"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
@@ -50,13 +51,14 @@ type Services struct {
 	ArchiveID signing.Hash
 	Ledger    *ledger.Ledger
 	// Network is the transport as the other services see it.
-	Network  transport.Network
-	Gossip   *gossip.Service
-	Catchup  *catchup.Service
-	Holdings *holdings.Service
-	Auditor  *auditor.Service
-	Repairer *repairer.Service
-	Voter    *voter.Service
+	Network   transport.Network
+	Gossip    *gossip.Service
+	Catchup   *catchup.Service
+	Holdings  *holdings.Service
+	Auditor   *auditor.Service
+	Repairer  *repairer.Service
+	Voter     *voter.Service
+	Certifier *certifier.Service
 
 	transport  *transport.Transport
 	violations *violation.Monitor
@@ -124,10 +126,15 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 			}
 		},
 	})
-	if err == nil {
-		s.Gossip.OnEpoch(s.Catchup.Notify)
+	if err != nil {
+		return err
 	}
-	return err
+	s.Gossip.OnEpoch(s.Catchup.Notify)
+	s.Certifier = certifier.New(certifier.Config{
+		Key: n.key, Ledger: s.Ledger, Network: s.Network, ReadClock: s.Gossip.VoterClock.ReadBounds,
+		NotifyEpoch: s.Catchup.Notify, CheckHalted: s.Catchup.CheckHalted, Metrics: s.metrics,
+	})
+	return nil
 }
 
 // findNewerEntry is for the services that are built before the catalog.
@@ -207,6 +214,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 		Ready: s.Catchup.ReadyToVote(), RequiredEpoch: n.anchor.RequiredEpoch(), AnchorCertificate: anchorCertificate, AnchorPeers: anchorPeers,
 		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict, LoadEvidence: s.Gossip.Evidence,
+		Observer:     s.Certifier.Signer,
 		IsDraining:   s.Holdings.IsDraining,
 		CheckInbound: func(ctx context.Context) error { return s.transport.CheckInbound(ctx, n.config.Peer.Address) },
 		IsAvailable: func(index int) bool {
@@ -241,7 +249,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 func (n *node) buildGateway(s *Services) (err error) {
 	apiHandler := api.New(api.Config{
 		ServerKey: n.key.Public(), SigningKey: &n.key, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
-		Ledger: s.Ledger, Catchup: s.Catchup, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot, FindNewerEntry: s.findNewerEntry,
+		Ledger: s.Ledger, Catchup: s.Catchup, Freshness: s.Certifier, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot, FindNewerEntry: s.findNewerEntry,
 		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, MeasureDistances: s.downloader.MeasureDistances,
 		Logger: n.logger, Metrics: s.metrics,
 	})
