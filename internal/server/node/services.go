@@ -16,7 +16,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/intent"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -256,9 +255,6 @@ func (n *node) buildGateway(s *Services) (err error) {
 	routes := http.NewServeMux()
 	routes.Handle("POST "+protocol.UploadRoute, s.Holdings)
 	routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
-	routes.Handle("POST "+protocol.IntentsRoute, intent.New(intent.Config{
-		DataDirectory: n.config.DataDirectory, Ledger: s.Ledger, Network: s.Network, Ready: s.Catchup.Ready(), Refresh: s.Catchup.Refresh, Logger: n.logger,
-	}))
 	routes.Handle("POST "+challenge.Route, s.Auditor)
 	routes.Handle(apiPattern, apiHandler)
 	if err := dashboard.Register(routes, dashboard.Config{
