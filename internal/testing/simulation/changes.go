@@ -23,7 +23,12 @@ const (
 	removeOperator
 	excludeServer
 	suspendVote
+	// setWitnesses has the number of witnesses as its subject, and the revision in caughtUpEpoch.
+	setWitnesses
 )
+
+// firstWitnessIndex is the server after the founder and its standby.
+const firstWitnessIndex = 2
 
 // change describes a signed change. subject is the index of a file, a server or an operator.
 type change struct {
@@ -69,6 +74,12 @@ func (a *archive) signChange(c change) changeset.Change {
 	case removeOperator:
 		signed.Change = membership.Change{Kind: membership.RemoveOperator, LastValidEpoch: lastValidEpoch, Operator: getOperatorName(int(c.subject))}
 		signed = signed.Endorse(a.ID, a.OperatorKeys[c.subject])
+	case setWitnesses:
+		signed.Change = membership.Change{Kind: membership.SetWitnesses, LastValidEpoch: lastValidEpoch, Revision: uint64(c.caughtUpEpoch)}
+		for _, key := range a.ServerKeys[firstWitnessIndex:][:c.subject] {
+			signed.Change.Keys = append(signed.Change.Keys, key.Public())
+		}
+		signed = signed.Endorse(a.ID, a.ServerKeys[0])
 	case excludeServer:
 		proof := evidence.NewDoubleVote(a.ID, a.signVote(c.subject, 1, 1), a.signVote(c.subject, 1, 2))
 		return changeset.Change{Evidence: &proof}

@@ -13,6 +13,9 @@ import (
 // livenessTimeout bounds recovery after faults stop. Byzantine voters stay active during it.
 const livenessTimeout = 5 * time.Minute
 
+// maxSlowRoundCount is the number of builds and checks that livenessTimeout is extended by.
+const maxSlowRoundCount = 20
+
 // checker holds every signature that has left an honest process.
 type checker struct {
 	votes map[voteSlot][]certificate.Vote
@@ -69,7 +72,7 @@ func (w *world) checkVote(p *process, vote certificate.Vote) {
 		case earlier.HeaderHash == vote.HeaderHash:
 		case earlier.Incarnation == vote.Incarnation:
 			w.fail(NoSelfEvidence, "one incarnation signed two headers for %+v", slot)
-		case !p.isCloned && !w.scenario.isBeyondLimit:
+		case !p.isCloned && !w.scenario.isBeyondLimit && !w.mayForgetRounds(vote.Epoch):
 			w.fail(NoDoubleSignature, "two incarnations signed different headers for %+v", slot)
 		}
 	}
@@ -84,6 +87,12 @@ func (w *world) checkVote(p *process, vote certificate.Vote) {
 	if signerCount := bits.OnesCount64(w.checker.committers[key]) + len(w.adversary.listOwnVoters(voters)); 3*signerCount > 2*len(voters) {
 		w.checkAgreement(vote.Epoch, vote.HeaderHash)
 	}
+}
+
+// mayForgetRounds reports whether restores may have erased every record of a round of epoch. A sole voter
+// enters a round alone, and several restores exceed the fault limit. Agreement must hold nevertheless.
+func (w *world) mayForgetRounds(epoch uint64) bool {
+	return w.scenario.hasRestores && (len(w.chain[epoch-1].state.voters) == 1 || !slices.Contains(w.restoreKinds, restoreSnapshot))
 }
 
 func (w *world) checkAgreement(epoch uint64, hash signing.Hash) {
@@ -132,7 +141,7 @@ func (w *world) checkCommit(committed block, decision epoch.Decision) {
 
 var certifiedChangeNames = map[changeKind]string{
 	addFile: "file saved", claimVote: "vote claimed", admitOperator: "operator admitted",
-	removeOperator: "operator removed", excludeServer: "server excluded", suspendVote: "vote suspended",
+	removeOperator: "operator removed", excludeServer: "server excluded", suspendVote: "vote suspended", setWitnesses: "witnesses appointed",
 }
 
 // reportDoubleVote checks an honest process's report, and submits the change that it leads to.
@@ -145,6 +154,7 @@ func (w *world) reportDoubleVote(report epoch.DoubleVote) {
 	}
 	isEvidence := report.First.Vote.Incarnation == report.Second.Vote.Incarnation
 	switch p := w.findProcess(serverIndex); {
+	case !isEvidence && w.mayForgetRounds(report.First.Vote.Epoch):
 	case p != nil && (isEvidence || !p.isCloned):
 		w.fail(NoFalseAccusation, "the honest server %d is reported for a double vote", serverIndex)
 	case isEvidence && w.adversary.isExcludable:
@@ -158,14 +168,15 @@ func (w *world) reportDoubleVote(report epoch.DoubleVote) {
 func (w *world) checkLiveness() {
 	w.heal()
 	healedAt := w.now
+	deadline := healedAt + livenessTimeout + maxSlowRoundCount*w.scenario.maxWorkTime
 	w.submit(change{kind: addFile, subject: 255})
-	w.runUntil(healedAt+livenessTimeout, func() bool { return len(w.pending) == 0 })
+	w.runUntil(deadline, func() bool { return len(w.pending) == 0 })
 	finalEpoch := w.getNewestEpoch()
 	isDone := func() bool {
 		return !slices.ContainsFunc(w.processes, func(p *process) bool { return !p.isRetired && p.disk.epoch < finalEpoch })
 	}
 	hasPending := len(w.pending) > 0
-	w.runUntil(healedAt+livenessTimeout, isDone)
+	w.runUntil(deadline, isDone)
 	if hasPending || !isDone() || !slices.Contains(w.checker.savedFiles, 255) {
 		w.fail(Liveness, "pendingCount=%d at epoch=%d, %v after the last fault", len(w.pending), w.getNewestEpoch(), w.now-healedAt)
 	}

@@ -21,6 +21,7 @@ type mutation struct {
 
 const (
 	randomEpochTest   = "TestEpochSchedulesAreSafeAndLive"
+	lostStateTest     = "TestLostStateSchedulesAreSafeAndLive"
 	randomStorageTest = "TestStorageSchedulesAreSafeAndRecover"
 )
 
@@ -29,7 +30,15 @@ var mutations = []mutation{
 	{"no restart abstention", "consensus/epoch/restart.go", "m.restart.isFinished && !isAbstaining", "m.restart.isFinished && (true || isAbstaining)", randomEpochTest, NoDoubleSignature},
 	{"abstention one round short", "consensus/epoch/restart.go", "m.round.number <= m.restart.round+1", "m.round.number <= m.restart.round", "TestRestartAbstainsBeyondTheHighestPosition", NoDoubleSignature},
 	{"no abstention in the next epoch", "consensus/epoch/restart.go", "m.epoch == m.restart.epoch+1 && m.round.number == 0", "false", "TestRestartAbstainsBeyondTheHighestPosition", NoDoubleSignature},
-	{"single restart query", "consensus/epoch/restart.go", "case repeatedCount >= m.voters.QuorumSize():", "case max(answerCount, repeatedCount) >= m.voters.QuorumSize():", "TestRestartAsksTwice", NoDoubleSignature},
+	{"single restart query", "consensus/epoch/restart.go", "return r.heardSequence < sequence && sequence <= r.answeredSequence", "return r.incarnation != nil", "TestRestartAsksTwice", NoDoubleSignature},
+	{"late answers discarded", "consensus/epoch/restart.go", "sequence > s.baseSequence && sequence <= s.sequence", "sequence == s.sequence", "TestSlowSchedulesAreSafeAndLive", Liveness},
+	{"anchor omits the lock", "consensus/epoch/machine.go", "m.hasLostLock = m.anchor.namesLostLock(m.epoch, m.lock)", "", lostStateTest, Agreement},
+	{"no intact voter needed", "consensus/epoch/restart.go", "isSpanning(index) && s.responders[index].isIntact", "isSpanning(index)", lostStateTest, Agreement},
+	{"intact after a voter change", "consensus/epoch/restart.go", "if !isObsolete && m.anchor.IsIncomplete {", "if m.anchor.IsIncomplete {", "TestVotersRestoredAcrossAVoterChangeStayIncomplete", Agreement},
+	{"commit without witnesses", "consensus/epoch/witness.go", "if m.hasQuorum(isStored) {", "if true {", lostStateTest, Agreement},
+	{"one witness of three suffices", "consensus/epoch/signers.go", "witnessCount >= min(len(s.getWitnesses())/2+1, usableCount)", "witnessCount >= min(1, usableCount)", lostStateTest, Agreement},
+	{"timer runs during a check", "consensus/epoch/timeout.go", "round.isBuilding || m.checks.hasHash(round.getProposedHash()) || ", "", "TestSlowSchedulesAreSafeAndLive", Liveness},
+	{"resends back off", "consensus/epoch/clock.go", "maxResendShift = 2", "maxResendShift = 5", "TestOutageSchedulesResumeWithTheQuorum", Liveness},
 	{"no restart after a voter change", "consensus/epoch/restart.go", "isObsolete = previous.epoch == m.restart.epoch &&", "isObsolete = false &&", "TestRestartRepeatsAfterAVoterChange", NoDoubleSignature},
 	{"no anchor", "consensus/epoch/machine.go", " || m.config.RequiredEpoch >= m.epoch", "", "TestGrowthSchedulesAreSafeAndLive", Agreement},
 	{"lock not saved", "consensus/epoch/machine.go", "	if state.Lock != nil {", "	if false {", randomEpochTest, Agreement},

@@ -167,6 +167,9 @@ func (p *process) perform(effects epoch.Effects) {
 		w.crash(p)
 		return
 	}
+	if (len(signedVotes) > 0 || effects.State != nil) && w.drawRestore(p) {
+		return
+	}
 	for _, hint := range effects.EpochHints {
 		if source := w.findProcess(w.archive.serverIndexes[hint.Peer]); source != nil {
 			w.scheduleCatchUp(p, source, 2*w.drawDelay())
@@ -232,7 +235,7 @@ func (p *process) commit(decision epoch.Decision) {
 		p.machine.Distrust(decision.From)
 		return
 	}
-	w.checkCommit(block{header: header, hash: hash, state: state}, decision)
+	w.checkCommit(block{header: header, hash: hash, state: state, commits: commits}, decision)
 	if !w.isOver {
 		p.disk.epoch++
 		p.backups = append(p.backups, p.disk)

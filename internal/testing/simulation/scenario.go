@@ -18,6 +18,8 @@ type scenario struct {
 	byzantineCount int
 	// isBeyondLimit lets any number of disks be lost. Only NoSelfEvidence must hold then.
 	isBeyondLimit bool
+	// hasRestores restores servers of an archive whose voters tolerate no fault.
+	hasRestores bool
 
 	epochInterval, faultDuration, faultInterval time.Duration
 	maxDelay                                    time.Duration

@@ -110,6 +110,19 @@ func TestGrowthSchedulesAreSafeAndLive(t *testing.T) {
 	runSchedules(t, 300, (*Simulator).RunGrowthSchedule, "founder restored", "former quorum restored", "empty disk", "old disk", "ledger discarded")
 }
 
+func TestLostStateSchedulesAreSafeAndLive(t *testing.T) {
+	runSchedules(t, 1000, (*Simulator).RunLostStateSchedule,
+		"data directory restored", "backup without an anchor", "machine snapshot", "crash before the anchor", "witnesses appointed", "vote claimed")
+}
+
+func TestSlowSchedulesAreSafeAndLive(t *testing.T) {
+	runSchedules(t, 300, (*Simulator).RunSlowSchedule, "slow build or check", "power loss of the whole mesh", "empty disk", "lock hidden")
+}
+
+func TestOutageSchedulesResumeWithTheQuorum(t *testing.T) {
+	runSchedules(t, 300, (*Simulator).RunOutageSchedule, "quorum cut off", "quorum stopped")
+}
+
 func TestStorageSchedulesAreSafeAndRecover(t *testing.T) {
 	runSchedules(t, 16, (*Simulator).RunStorageSchedule, "holder killed", "emergency repair", "audit loss")
 }

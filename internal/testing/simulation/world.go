@@ -23,6 +23,12 @@ type world struct {
 	pending []*pendingChange
 	checker checker
 
+	// restoreCount is the number of restores that may still happen, each of one of restoreKinds.
+	restoreCount int
+	restoreKinds []restoreKind
+	// hasLostOnlySigner is set once a restore has taken state that no other server had to store.
+	hasLostOnlySigner bool
+
 	isHealed bool
 	// cutLinks has, for each sending server, a bit for each receiver that it cannot reach.
 	cutLinks [64]uint64
@@ -32,9 +38,10 @@ type world struct {
 
 // block is a certified epoch.
 type block struct {
-	header certificate.Header
-	hash   signing.Hash
-	state  *archiveState
+	header  certificate.Header
+	hash    signing.Hash
+	state   *archiveState
+	commits certificate.Quorum
 }
 
 // pendingChange is a change that its submitter retries until it is certified or rejected.
@@ -133,6 +140,7 @@ var catchUpMessage = &epoch.Message{Kind: epoch.KindDecision}
 // runGossip lets each process that is behind catch up from a random peer, about once a second.
 func (w *world) runGossip() {
 	for _, p := range w.processes {
+		p.resendAnchorCertificate()
 		if p.disk.epoch < w.getNewestEpoch() {
 			w.scheduleCatchUp(p, chooseOption(w.random, w.processes...), w.drawDuration(time.Second))
 		}
