@@ -1,0 +1,147 @@
+package trustfile
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+const (
+	recoveryFormat = "mirrormesh-recovery/1"
+	// MaxRecoveryFileBytes bounds a recovery file, which has a whole chain and a membership.
+	MaxRecoveryFileBytes = maxFileBytes
+)
+
+// RecoveryFile is a recovery with the signatures collected so far, and all that a signer needs to check it offline.
+// First and Members are derived from a base that is verified from the genesis.
+type RecoveryFile struct {
+	Genesis membership.Genesis
+	// BaseChain leads from the genesis to the base, which has BaseMembers.
+	BaseChain   certificate.Chain
+	BaseMembers *membership.Membership
+	// First is the transition of the recovery, and Members its membership.
+	First   certificate.Transition
+	Members *membership.Membership
+}
+
+type recoveryDocument struct {
+	Format         string                   `json:"format"`
+	Generation     uint64                   `json:"generation"`
+	Superseded     []signing.Hash           `json:"superseded_records"`
+	RemovedServers []signing.PublicKey      `json:"removed_servers"`
+	AncestorRoot   signing.Hash             `json:"ancestor_root"`
+	Endorsements   []membership.Endorsement `json:"endorsements"`
+	Authorities    []byte                   `json:"authorities"`
+	Genesis        []byte                   `json:"genesis"`
+	BaseChain      []byte                   `json:"base_chain"`
+	BaseMembers    []byte                   `json:"base_members"`
+}
+
+// MarshalJSON implements [json.Marshaler].
+func (f RecoveryFile) MarshalJSON() ([]byte, error) {
+	recovery := f.First.Recovery
+	return json.Marshal(recoveryDocument{
+		Format: recoveryFormat, Generation: recovery.Record.Generation, Superseded: recovery.Record.Superseded, RemovedServers: recovery.Record.RemovedServers,
+		AncestorRoot: f.First.Certificate.Header.AncestorRoot, Endorsements: recovery.Endorsements, Authorities: signing.Encode(recovery.Authorities),
+		Genesis: signing.Encode(f.Genesis), BaseChain: signing.Encode(f.BaseChain), BaseMembers: signing.Encode(f.BaseMembers),
+	})
+}
+
+// UnmarshalJSON implements [json.Unmarshaler]. It verifies the base and every signature that counts.
+func (f *RecoveryFile) UnmarshalJSON(data []byte) error {
+	var document recoveryDocument
+	if err := textfile.DecodeJSON(data, &document, true); err != nil {
+		return err
+	}
+	file, err := document.verify()
+	if err == nil {
+		*f = file
+	}
+	return err
+}
+
+// LoadRecoveryFile reads and verifies a recovery file.
+func LoadRecoveryFile(path string) (RecoveryFile, error) {
+	var document recoveryDocument
+	if err := textfile.ReadJSON(path, MaxRecoveryFileBytes, recoveryFormat, &document); err != nil {
+		return RecoveryFile{}, fmt.Errorf("load recovery file: %w", err)
+	}
+	file, err := document.verify()
+	if err != nil {
+		return RecoveryFile{}, fmt.Errorf("load recovery file %s: %w", path, err)
+	}
+	return file, nil
+}
+
+func (d recoveryDocument) verify() (RecoveryFile, error) {
+	genesis, genesisErr := membership.ParseGenesis(d.Genesis)
+	chain, chainErr := signing.Decode[certificate.Chain](d.BaseChain)
+	members, membersErr := signing.Decode[*membership.Membership](d.BaseMembers)
+	authorities, err := signing.Decode[[]membership.RecoveryAuthority](d.Authorities)
+	if err := errors.Join(genesisErr, chainErr, membersErr, err); err != nil {
+		return RecoveryFile{}, err
+	}
+	if members == nil {
+		return RecoveryFile{}, errors.New("base_members is empty")
+	}
+	verified, err := certificate.GenesisCheckpoint(genesis).VerifyChain(genesis.ArchiveID(), chain)
+	if err != nil {
+		return RecoveryFile{}, err
+	}
+	file := RecoveryFile{Genesis: genesis, BaseChain: verified.Chain, BaseMembers: members}
+	record := certificate.Record{Generation: d.Generation, BaseHash: verified.Checkpoint.Header.Hash(), Superseded: d.Superseded, RemovedServers: d.RemovedServers}
+	file.First, file.Members, err = certificate.DraftRecovery(record, verified.Chain.Latest, file.BaseMembers, d.AncestorRoot)
+	if err != nil {
+		return RecoveryFile{}, err
+	}
+	file.First.Recovery.Endorsements = d.Endorsements
+	for _, authority := range authorities {
+		file.AddAuthority(authority)
+	}
+	if err := file.CheckSignatures(); err != nil && !errors.Is(err, membership.ErrUnauthorized) {
+		return RecoveryFile{}, err
+	}
+	return file, nil
+}
+
+// Save atomically writes f to path.
+func (f RecoveryFile) Save(path string) error {
+	return durable.WriteOutput(path, textfile.EncodeJSON(f))
+}
+
+// CheckSignatures returns nil if the recovery is authorized for its base. See [certificate.AuthorizeRecovery].
+func (f RecoveryFile) CheckSignatures() error {
+	return certificate.AuthorizeRecovery(f.Genesis.ArchiveID(), f.First, f.BaseChain.Latest.Header, f.BaseMembers)
+}
+
+// HasAdminSignatures reports whether the admin threshold of the base has signed.
+func (f RecoveryFile) HasAdminSignatures() bool {
+	return f.BaseMembers.HasAdminEndorsements(membership.SignedChange{Endorsements: f.First.Recovery.Endorsements})
+}
+
+// AddAuthority lets the signatures of a lost header's admins and voters count for those who hold that header.
+func (f *RecoveryFile) AddAuthority(authority membership.RecoveryAuthority) {
+	recovery := *f.First.Recovery
+	isEqual := func(other membership.RecoveryAuthority) bool { return other.Hash() == authority.Hash() }
+	if !slices.ContainsFunc(recovery.Authorities, isEqual) {
+		recovery.Authorities = append(slices.Clip(recovery.Authorities), authority)
+		f.First.Recovery = &recovery
+	}
+}
+
+// Sign adds the signature of key, and reports whether that key counts in any authority. It adds none that does not.
+func (f *RecoveryFile) Sign(key signing.PrivateKey) bool {
+	hasKey := func(authority membership.RecoveryAuthority) bool { return authority.HasKey(key.Public()) }
+	if !hasKey(membership.NewRecoveryAuthority(f.BaseMembers)) && !slices.ContainsFunc(f.First.Recovery.Authorities, hasKey) {
+		return false
+	}
+	f.First = certificate.EndorseRecovery(f.Genesis.ArchiveID(), f.First, key)
+	return true
+}
