@@ -34,20 +34,12 @@ and neither does a restart; --cancel does.`,
 			return err
 		}
 		return global.printResult(command, status, func(output io.Writer) {
-			switch {
-			case cancel:
+			if cancel {
 				printLine(output, "The drain is cancelled.")
-			case status.AreLinksUnknown:
-				printLine(output, "Other servers hold all %d objects. This server is safe to switch off only if they serve no adopted trees, block no files and are below their monthly caps.", status.ObjectCount)
-			case status.AreRefusalsUnknown:
-				printLine(output, "Other servers hold all %d objects. This server is safe to switch off only if those of an earlier release block no files and are below their monthly caps.", status.ObjectCount)
-			default:
-				printLine(output, "Other servers hold all %d objects. This server is safe to switch off.", status.ObjectCount)
+				return
 			}
-			if !cancel && status.AreRefusalsUnknown {
-				printLine(output, "To have that checked, ask the admins to run 'mirrormesh admin upgrade', and repeat this command.")
-			}
-			if !cancel && status.RetiredCount > 0 {
+			printLine(output, "Other servers hold all %d objects. This server is safe to switch off.", status.ObjectCount)
+			if status.RetiredCount > 0 {
 				printLine(output, "It also stores %d retired objects, which were not handed over. Keep its disk if the owner may need them back.", status.RetiredCount)
 			}
 		})
@@ -86,14 +78,14 @@ func checkDrainCanFinish(status holdings.DrainStatus) error {
 		return nil
 	case status.RestorableCount > 0:
 		return fmt.Errorf("do not switch this server off: it stores %d replaced versions of format 1, which repair does not copy; "+
-			"ask the owner to run 'mirrormesh admin upgrade' and 'mirrormesh restore-versions', and repeat this command", status.RestorableCount)
+			"ask the owner to run 'mirrormesh restore-versions', and repeat this command", status.RestorableCount)
 	case status.IsVoteRequired:
 		return fmt.Errorf("do not switch this server off: other servers hold all %d objects, but the archive has no quorum without its vote; "+
 			"while it runs, move the vote to another of your servers with 'mirrormesh operator standby NAME SERVER', or, if another operator votes, "+
 			"give it up with 'mirrormesh operator voting NAME off' or leave with 'mirrormesh server remove'", status.ObjectCount)
 	case status.IsReceiptRequired:
 		return fmt.Errorf("do not switch this server off: other servers hold all %d objects, but no file can be saved without its receipt; "+
-			"while it runs, leave with 'mirrormesh server remove', or ask the admins to admit another operator or, before format 3, to run 'mirrormesh admin upgrade'", status.ObjectCount)
+			"while it runs, leave with 'mirrormesh server remove', or ask the admins to admit another operator", status.ObjectCount)
 	}
 	return nil
 }
@@ -106,6 +98,13 @@ func describeDrain(status holdings.DrainStatus) string {
 	line := fmt.Sprintf("%d of %d objects (%s) still need other holders", status.NeededCount, status.ObjectCount, formatBytes(status.NeededBytes))
 	if status.UncertifiedCount > 0 {
 		line += fmt.Sprintf("; %d belong to a publish that is running or was interrupted, and wait until it is saved or its receipts expire", status.UncertifiedCount)
+	}
+	if status.NeededCount > status.UncertifiedCount && status.AbsentServerCount > 0 {
+		line += fmt.Sprintf("; %d unverified servers keep their share for up to %d more minutes, unless they return or are removed (see 'mirrormesh servers')",
+			status.AbsentServerCount, (status.AbsenceSeconds+59)/60)
+	}
+	if status.NeededCount > status.UncertifiedCount && status.CappedServerCount > 0 {
+		line += fmt.Sprintf("; %d holders have too little of their monthly caps left to send their share", status.CappedServerCount)
 	}
 	if status.AwaitedServerCount > 0 {
 		return line + "; some servers have not attested since the drain began"

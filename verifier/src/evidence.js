@@ -8,7 +8,7 @@ import { hashInDomain, parseBase64, parseFile, parseHash, verifySignature } from
 
 /** @typedef {ReturnType<typeof messages.evidence>} Evidence */
 
-export const MAX_EVIDENCE_SIZE = 328_704;
+export const MAX_EVIDENCE_SIZE = 459_776;
 const STATUS_PROVEN = 1n;
 
 /** @type {(payloads: Uint8Array[]) => void} */
@@ -48,8 +48,8 @@ function checkWrongRoot([payload], { header }) {
 const KINDS = [
   { name: "invalid-proof", fieldCounts: "1,0,0,0", messageType: "response/1", maxPayloadSize: 98_176, checkCondition: checkInvalidProof },
   { name: "double-vote", fieldCounts: "0,2,0,0", messageType: "vote/1", maxPayloadSize: 128, checkCondition: checkDoubleVote },
-  { name: "double-attestation", fieldCounts: "0,0,2,0", messageType: "attestation/1", maxPayloadSize: 81_920, checkCondition: checkDoubleAttestation },
-  { name: "wrong-root", fieldCounts: "0,0,1,1", messageType: "attestation/1", maxPayloadSize: 81_920, checkCondition: checkWrongRoot },
+  { name: "double-attestation", fieldCounts: "0,0,2,0", messageType: "attestation/1", maxPayloadSize: 114_688, checkCondition: checkDoubleAttestation },
+  { name: "wrong-root", fieldCounts: "0,0,1,1", messageType: "attestation/1", maxPayloadSize: 114_688, checkCondition: checkWrongRoot },
 ];
 
 /**

@@ -1,6 +1,6 @@
 // The structures of docs/design/formats/{signing,membership,certificate,attestation,evidence}.md.
 import { boolean, bytes, int64, list, optional, structure, text, tuple, uint32, uint64, uint8 } from "./schema.js";
-import { shardSet } from "./shards.js";
+import { nonEmptyShardSet, shardSet } from "./shards.js";
 
 const hash = bytes(32);
 const key = bytes(32);
@@ -108,7 +108,13 @@ export const attestation = structure({
   manifestRoot: hash,
   publicURL: text,
   peerAddress: text,
-  inventory: structure({ epoch: uint64, shards: shardSet, missing: optional(list(hash)) }),
+  inventory: structure({
+    epoch: uint64,
+    shards: shardSet,
+    missing: optional(list(hash)),
+    incomplete: optional(nonEmptyShardSet),
+    gaps: optional(list(tuple({ firstShard: uint32, firstEpoch: uint64, lastEpoch: uint64 }))),
+  }),
   verdicts: optional(list(verdict)),
   repairs: optional(list(repair)),
   full: flag,
@@ -118,6 +124,8 @@ export const attestation = structure({
   shardFlags: optional(structure({ linked: shardSet, oversized: shardSet })),
   flagExpiries: optional(list(tuple({ server: uint32, time: uint64 }))),
   measurements: optional(list(tuple({ server: uint32, roundTrip: uint32, maxRate: uint32 }))),
+  ledgerStalled: flag,
+  budget: optional(structure({ capped: flag, remainingBytes: optional(uint64) })),
 });
 
 export const answer = structure({

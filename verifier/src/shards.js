@@ -38,3 +38,10 @@ export function shardSet(value, name) {
   check((shards.at(-1) ?? 0) < SHARD_COUNT && equalBytes(encodeShards(shards), data), `${name} is not a canonical shard set`);
   return shards;
 }
+
+/** @type {import("./schema.js").Schema<number[]>} */
+export function nonEmptyShardSet(value, name) {
+  const shards = shardSet(value, name);
+  check(shards.length > 0, `optional ${name} is an explicit zero`);
+  return shards;
+}

@@ -3,7 +3,8 @@ package audit
 import "time"
 
 // recordMissedEpochs updates missedEpoch of each server that is due for review, and schedules the review of those
-// that it audits. A node without history knows of a server that is behind only that its auditors omit their passes.
+// that it audits. A node without history knows of a server that is behind only what it attests,
+// and that its auditors omit their passes.
 func (t *Tracker) recordMissedEpochs(buffer []*auditorSlot, now time.Time) {
 	for index := range t.records {
 		r := &t.records[index]
@@ -14,19 +15,13 @@ func (t *Tracker) recordMissedEpochs(buffer []*auditorSlot, now time.Time) {
 		if epoch <= r.latest.Epoch || epoch == r.missedEpoch {
 			continue
 		}
-		if votes := r.countVerdicts(buffer, now, &t.policy); t.isBehind(r) || t.isStalledByFullDisk(r) || !votes.isMajority() {
+		if votes := r.countVerdicts(buffer, now, &t.policy); r.latest.LedgerStalled || t.isBehind(r) || !votes.isMajority() {
 			r.missedEpoch = epoch
 			for _, target := range t.ListTargets(index) {
 				t.records[target].reviewAt = time.Time{}
 			}
 		}
 	}
-}
-
-// isStalledByFullDisk reports whether r, which lacks an epoch of most of its auditors, is full and has had the time to attest it.
-// A node without history cannot measure that time.
-func (t *Tracker) isStalledByFullDisk(r *record) bool {
-	return r.status != nil && r.latest.Full && r.latest.Epoch < r.requiredEpoch && r.latest.Time().Sub(r.requiredAt) > t.policy.AttestationMinInterval
 }
 
 // countLaggingPasses returns the number of current auditors whose pass precedes their missedEpoch.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 const oldEpoch, newEpoch = 9, 10
@@ -99,22 +98,21 @@ func TestFullAuditorDelaysAuditedHoldersByUnderAMinute(t *testing.T) {
 	f.runRound(0, 0, serverCount)
 	// The rounds are 10 s apart. A full auditor that attests the epoch within one round still counts.
 	for _, expected := range []uint64{oldEpoch, oldEpoch, newEpoch, newEpoch} {
+		f.statements[currentCount].LedgerStalled = expected == newEpoch
 		signed := f.runRound(currentCount, currentCount, serverCount)
 		requireAuditedEpoch(t, "a full auditor lags", f.snapshot, expected)
-		if expected == oldEpoch {
-			requireAuditedEpoch(t, "without history", Evaluate(f.members, f.policy, signed, nil, f.now), oldEpoch)
-		}
+		requireAuditedEpoch(t, "without history", Evaluate(f.members, f.policy, signed, nil, f.now), expected)
 	}
 }
 
-func TestKnownIssueFullAuditorDelaysHoldersWithoutHistory(t *testing.T) {
+func TestFullAuditorDelaysHoldersWithoutHistory(t *testing.T) {
 	const serverCount, currentCount = 3, 2
 	f := newFixture(t, serverCount, serverCount)
 	f.statements[currentCount].Full = true
 	signed := f.runRound(0, 0, serverCount)
+	f.statements[currentCount].LedgerStalled = true
 	for range 6 {
 		signed = f.runRound(currentCount, currentCount, serverCount)
 	}
-	epoch := Evaluate(f.members, f.policy, signed, nil, f.now).Servers[0].Audited.Epoch
-	knownissue.ExpectFailure(t, epoch == newEpoch, "auditedEpoch=%d after a minute", epoch)
+	requireAuditedEpoch(t, "without history", Evaluate(f.members, f.policy, signed, nil, f.now), newEpoch)
 }

@@ -74,7 +74,7 @@ type Majority struct {
 // of outcomes. The majority is of a full group, and more than two thirds of the operators must be
 // available: a few Byzantine ones that start first after a power loss are every server's auditors.
 func (t *Tracker) FindMajority(server int, outcomes ...attestation.Outcome) (Majority, bool) {
-	if t.roster == nil || 3*len(t.roster.operators) <= 2*t.roster.operatorCount {
+	if t.roster == nil || !t.roster.hasMostOperators() {
 		return Majority{}, false
 	}
 	r, majority := &t.records[server], Majority{Count: min(t.policy.AuditorCount, max(t.roster.operatorCount-1, 1))/2 + 1}

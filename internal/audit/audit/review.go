@@ -43,7 +43,7 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 		status.PublicURL, status.AttestedAt, status.Epoch = latest.PublicURL, latest.Time(), latest.Epoch
 		if status.State == Verified || status.State == Unverified {
 			status.Claimed, status.Repairs, status.Full, status.Draining = latest.Inventory, latest.Repairs, latest.Full, latest.Draining
-			status.ShardFlags = latest.ShardFlags
+			status.ShardFlags, status.Budget = latest.ShardFlags, latest.Budget
 		}
 	}
 	if status.State == Verified {
@@ -51,7 +51,11 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 		// A valid attestation may name shards past the policy's, which pass every audit since they have no files.
 		status.Audited.Shards = t.allShards.Intersect(status.Audited.Shards)
 	}
-	status.inheritTimes(r.status, votes.passes, now)
+	if status.State == Verified {
+		r.priorUnverified = 0
+	}
+	status.PriorUnverified, status.MayBeEarlier = r.priorUnverified, !t.reach.isSettled(now, t.policy.PassLifetime)
+	status.inheritTimes(r.status, votes.passes, t.reach.since, now)
 	r.status, r.reviewAt = status, t.findNextReview(r, now)
 	r.hasCurrentMajority = status.State == Verified && 2*votes.currentPassCount > r.countCurrentSlots()
 }
@@ -160,7 +164,8 @@ func (t *Tracker) findNextReview(r *record, now time.Time) time.Time {
 	return next
 }
 
-func (s *ServerStatus) inheritTimes(previous *ServerStatus, passes []*auditorSlot, now time.Time) {
+// inheritTimes takes no VerifiedSince from before reachSince.
+func (s *ServerStatus) inheritTimes(previous *ServerStatus, passes []*auditorSlot, reachSince, now time.Time) {
 	since := now
 	if previous != nil {
 		s.LastPassAt = previous.LastPassAt
@@ -168,8 +173,8 @@ func (s *ServerStatus) inheritTimes(previous *ServerStatus, passes []*auditorSlo
 		if s.State == Verified {
 			inherited = previous.VerifiedSince
 		}
-		if !inherited.IsZero() && inherited.Before(now) {
-			since = inherited
+		if !inherited.IsZero() && !inherited.After(now) && (s.State != Verified || !inherited.Before(reachSince)) {
+			since, s.MayBeEarlier = inherited, previous.MayBeEarlier
 		}
 	}
 	if s.State == Verified {

@@ -52,6 +52,11 @@ type ServerStatus struct {
 	// VerifiedSince is set only while the server is verified, and UnverifiedSince only while it is
 	// not. Neither is earlier than the start of the observing node.
 	VerifiedSince, UnverifiedSince time.Time
+	// MayBeEarlier means that the state may precede that time: the observing node had just started, or lacked
+	// a third of the operators. What it saw then is not what the mesh saw, so VerifiedSince restarts when they return.
+	MayBeEarlier bool
+	// PriorUnverified is the time for which earlier processes of the observing node saw the server unverified.
+	PriorUnverified time.Duration
 	// PassCount of the server's AuditorCount auditors have a current pass.
 	PassCount, AuditorCount int
 	// Epoch is the certified epoch in the latest attestation.
@@ -62,6 +67,7 @@ type ServerStatus struct {
 	Repairs          []attestation.Repair
 	Full, Draining   bool
 	ShardFlags       attestation.ShardFlags
+	Budget           attestation.Budget
 
 	// OperatorIndex plus mergedOffset is the operator that the server counts for as a holder,
 	// and OperatorIndex plus auditingOffset the one that it counts for in audits.
@@ -125,10 +131,11 @@ func (s *Snapshot) GetShard(id content.ID) uint32 { return content.Shard(id, s.s
 // Holders returns the audited holders of the live file id, in membership order.
 // Several may belong to one operator: count them with [CountOperators].
 func (s *Snapshot) Holders(id content.ID, addedEpoch uint64) []*ServerStatus {
-	return s.selectClaimants(content.Shard(id, s.shardBits), func(status *ServerStatus) bool {
+	shard := content.Shard(id, s.shardBits)
+	return s.selectClaimants(shard, func(status *ServerStatus) bool {
 		if s.shardBits <= maxBucketBits && status.Audited.Shards.Equal(status.Claimed.Shards) {
 			// The index has already checked the shard, which saves two cache misses for each holder.
-			return status.State == Verified && addedEpoch <= status.Audited.Epoch && !status.Audited.IsMissing(id)
+			return status.State == Verified && status.Audited.CoversInShard(id, addedEpoch, shard)
 		}
 		return status.State == Verified && status.Audited.Covers(id, addedEpoch, s.shardBits)
 	})
@@ -143,7 +150,7 @@ func (s *Snapshot) Claimants(id content.ID) []*ServerStatus {
 }
 
 // ShardHolders returns the verified servers whose audited inventory has shard. Each holds it
-// through Audited.Epoch, except for Audited.Missing.
+// through Audited.GetShardEpoch, except for Audited.Missing.
 func (s *Snapshot) ShardHolders(shard uint32) []*ServerStatus {
 	return s.selectClaimants(shard, func(status *ServerStatus) bool {
 		return status.State == Verified && status.Audited.Shards.Contains(shard)
@@ -191,6 +198,19 @@ func (s *Snapshot) MarkVerified() []bool {
 		isVerified[index] = status.State == Verified
 	}
 	return isVerified
+}
+
+// MeasureUnverified returns for how long the server has been unverified at now, the time of its snapshot, or 0 in another state.
+func (s *ServerStatus) MeasureUnverified(now time.Time, policy *membership.Policy) time.Duration {
+	if s.State != Unverified {
+		return 0
+	}
+	duration := now.Sub(s.UnverifiedSince)
+	duration = max(duration, duration+s.PriorUnverified) // The sum may overflow.
+	if !s.AttestedAt.IsZero() {
+		duration = max(duration, now.Sub(s.AttestedAt.Add(policy.PassLifetime)))
+	}
+	return duration
 }
 
 // IsActive reports whether the server is verified or unverified, and so neither excluded nor removed.

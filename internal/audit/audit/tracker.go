@@ -36,6 +36,9 @@ type record struct {
 	// returnAccusations holds, by operator, when a server came back online with a verdict on a violation.
 	returnAccusations map[int]time.Time
 
+	// priorUnverified is [ServerStatus.PriorUnverified], until the server is verified.
+	priorUnverified time.Duration
+
 	link     protocol.Link
 	measured MeasuredLink
 	status   *ServerStatus
@@ -63,6 +66,7 @@ type Tracker struct {
 	roster                     *Roster
 	slotVersion                uint64
 	updatedAt, linksReviewedAt time.Time
+	reach                      reach
 }
 
 // NewTracker returns a tracker that has seen no attestation.
@@ -227,6 +231,13 @@ func (t *Tracker) RestoreLoss(key signing.PublicKey, loss LossRecord) {
 	}
 }
 
+// RestoreUnverified sets [ServerStatus.PriorUnverified] of key.
+func (t *Tracker) RestoreUnverified(key signing.PublicKey, duration time.Duration) {
+	if r, _ := t.touchRecord(key); r != nil {
+		r.priorUnverified = duration
+	}
+}
+
 // ObserveConflict records a verified vote conflict of key in epoch. It makes the server
 // unverified for one pass lifetime, once for each epoch.
 func (t *Tracker) ObserveConflict(key signing.PublicKey, epoch uint64, now time.Time) {
@@ -243,6 +254,9 @@ func (t *Tracker) Update(now time.Time) *Snapshot {
 	}
 	t.updatedAt = now
 	t.updateSlots(now)
+	if t.reach.update(t.roster.hasMostOperators(), now) {
+		t.reviewAll()
+	}
 	t.reviewLinks(now)
 	servers, generation := make([]*ServerStatus, len(t.records)), t.snapshot.Generation
 	isChanged := t.members != t.snapshot.Members

@@ -220,8 +220,7 @@ func (s *Service) observeClaim(d *auditAssignment, target *audit.Target, now tim
 		return
 	}
 	hasNewShards := !inventory.Shards.Equal(d.baseline.Shards)
-	hasNewFiles := len(d.baseline.Missing) > len(inventory.Missing) ||
-		inventory.Epoch > d.baseline.Epoch && len(s.listShards(inventory.Shards, d.baseline.Epoch)) > 0
+	hasNewFiles := len(d.baseline.Missing) > len(inventory.Missing) || !s.selectGrowth(inventory, &d.baseline).isEmpty()
 	if hasNewShards || (hasNewFiles && s.schedule.admitEarlyAudit(now)) {
 		d.auditAt(now.Add(s.computeReportDelay()))
 	}
@@ -290,12 +289,9 @@ func (s *Service) listVerdicts(now time.Time) []attestation.Verdict {
 		if d.outcome == 0 || (d.outcome == attestation.OutcomePass && age >= s.config.Policy.PassLifetime) {
 			continue
 		}
-		if d.outcome == attestation.OutcomeOutsourcing && !s.Snapshot().Members.HasFormat(2) {
-			continue // An omitted verdict is no pass.
-		}
 		if d.outcome == attestation.OutcomePass && s.Snapshot().Servers[server].Cause == audit.CauseBehind {
 			d.isPassOmitted = true
-			continue // Clients and earlier releases do not derive that cause.
+			continue // A client has no history from which to derive that cause.
 		}
 		if !d.releasedAt.IsZero() {
 			formerBudget--

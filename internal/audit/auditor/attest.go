@@ -8,7 +8,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
@@ -46,6 +45,8 @@ type attester struct {
 	// checkedEpoch is the inventory epoch through which new files were looked for.
 	checkedEpoch uint64
 	hasScrubbed  bool
+	// ledgerFullSince is zero unless new epochs wait for disk space.
+	ledgerFullSince time.Time
 
 	// duplicate is the latest attestation of another incarnation of this key, seen at duplicateSeenAt.
 	// An acknowledgment of nonceSequence or above proves that it was live after it was first seen.
@@ -125,7 +126,7 @@ func (s *Service) stopIfCloned() {
 // attestIfDue signs an attestation at the end of an audit round, or earlier after a change.
 func (s *Service) attestIfDue(now time.Time) {
 	a, policy := &s.attester, &s.config.Policy
-	statement := s.describeServer()
+	statement := s.describeServer(now)
 	s.requestAttestation(s.compareStatements(&statement, now), now)
 	isIdle := s.schedule.runningCount == 0
 	switch {
@@ -149,13 +150,21 @@ func (s *Service) admitEarlyAttestation(now time.Time) bool {
 }
 
 // describeServer returns the next statement, without its sequence, verdicts and header hash.
-func (s *Service) describeServer() attestation.Statement {
+func (s *Service) describeServer(now time.Time) attestation.Statement {
 	statement := attestation.Statement{
 		Incarnation: s.incarnation, UnixMilli: s.config.Gossip.Now().UnixMilli(),
 		PublicURL: s.config.PublicURL, PeerAddress: s.config.PeerAddress, Inventory: s.config.Holdings.Inventory(),
 		Full: s.config.Holdings.IsFull(), Draining: s.config.Holdings.IsDraining(), Scrubbing: s.isScrubbing.Load(),
 	}
-	statement.Full = statement.Full || (s.config.IsLedgerFull != nil && s.config.IsLedgerFull())
+	if a := &s.attester; s.config.IsLedgerFull == nil || !s.config.IsLedgerFull() {
+		a.ledgerFullSince = time.Time{}
+	} else {
+		advanceDeadline(&a.ledgerFullSince, now)
+		statement.Full, statement.LedgerStalled = true, now.Sub(a.ledgerFullSince) >= s.config.Policy.AttestationMinInterval
+	}
+	if s.config.Budget != nil {
+		statement.Budget = s.config.Budget()
+	}
 	if s.config.ShardFlags != nil {
 		statement.ShardFlags = s.config.ShardFlags()
 	}
@@ -178,7 +187,7 @@ func (s *Service) compareStatements(next *attestation.Statement, now time.Time) 
 	switch {
 	case next.Inventory.Epoch < last.Inventory.Epoch, !isSameClaim && s.isRetraction(&last.Inventory, &next.Inventory):
 		return urgencyRetraction
-	case next.Scrubbing != last.Scrubbing, next.Full != last.Full, next.Draining != last.Draining,
+	case next.Scrubbing != last.Scrubbing, next.Full != last.Full, next.LedgerStalled != last.LedgerStalled, next.Draining != last.Draining,
 		clockStep.Abs() > s.config.Policy.AttestationMinInterval, now.Sub(a.signedAt) > 2*s.config.Policy.AttestationInterval:
 		return urgencyFlood
 	case len(last.Repairs) == 0 && len(next.Repairs) > 0:
@@ -192,17 +201,6 @@ func (s *Service) compareStatements(next *attestation.Statement, now time.Time) 
 		}
 	}
 	return urgencyNone
-}
-
-// isRetraction reports whether next withdraws a file, or a shard with files, that last claimed.
-func (s *Service) isRetraction(last, next *attestation.Inventory) bool {
-	return len(s.listShards(last.Shards.Subtract(next.Shards), 0)) > 0 || slices.ContainsFunc(next.Missing, func(id content.ID) bool {
-		if last.IsMissing(id) {
-			return false
-		}
-		record, found, err := s.config.Ledger.LookupID(id)
-		return err != nil || (found && last.Covers(id, record.AddedEpoch, s.config.Policy.ShardBits))
-	})
 }
 
 func (s *Service) signStatement(statement attestation.Statement, now time.Time) {
@@ -224,10 +222,7 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 	statement.Inventory.Epoch = min(statement.Inventory.Epoch, header.Epoch)
 	statement.Inventory.Missing = slices.Clone(statement.Inventory.Missing)
 	statement.Verdicts = s.violations.LimitMinorityVerdicts(s.Snapshot(), s.listVerdicts(now), s.tracker.countPasses, now)
-	if s.Snapshot().Members.HasFormat(2) {
-		statement.FlagExpiries = s.listFlagExpiries(statement.Verdicts)
-		statement.Measurements = s.listMeasurements()
-	}
+	statement.FlagExpiries, statement.Measurements = s.listFlagExpiries(statement.Verdicts), s.listMeasurements()
 	if a.duplicate != nil && now.Sub(a.duplicateSeenAt) < s.config.Policy.PassLifetime {
 		statement.Duplicate = &attestation.Duplicate{Incarnation: a.duplicate.Incarnation, Sequence: a.duplicate.Sequence, FirstSequence: a.firstSequence}
 	} else {

@@ -77,8 +77,8 @@ func (e *auditRun) run(ctx context.Context) {
 	if !e.checkDeferredSamples() {
 		return
 	}
-	shards := e.service.listShards(e.inventory.Shards, 0)
-	reads, err := e.drawPublicReads(shards)
+	covered := e.service.selectCovered(&e.inventory, e.inventory.Shards)
+	reads, err := e.drawPublicReads(covered)
 	e.err = err
 	if err != nil {
 		return
@@ -91,7 +91,7 @@ func (e *auditRun) run(ctx context.Context) {
 	if e.checks.HasRelayCheck {
 		reader.Go(func() { e.checkRelay(ctx) })
 	}
-	isProven := e.askOpenSamples(ctx) && e.askNewSamples(ctx, shards) && e.askRepairProgress(ctx)
+	isProven := e.askOpenSamples(ctx) && e.askNewSamples(ctx, covered) && e.askRepairProgress(ctx)
 	if isProven {
 		e.askRequiredFiles(ctx, &e.checks.Receipts)
 		e.askRequiredFiles(ctx, &e.checks.Repairs)
@@ -137,9 +137,9 @@ func (e *auditRun) askOpenSamples(ctx context.Context) bool {
 }
 
 // askNewSamples asks the routine samples, those of newly claimed files, and the remaining recovery samples.
-func (e *auditRun) askNewSamples(ctx context.Context, shards []uint32) bool {
+func (e *auditRun) askNewSamples(ctx context.Context, covered population) bool {
 	policy := &e.service.config.Policy
-	probes, err := e.drawProbes(nil, shards, 0, policy.SampleCount)
+	probes, err := e.drawProbes(nil, covered, policy.SampleCount)
 	routineCount := len(probes)
 	if err == nil {
 		probes, err = e.drawNewlyClaimed(probes)
@@ -150,7 +150,7 @@ func (e *auditRun) askNewSamples(ctx context.Context, shards []uint32) bool {
 		return false
 	}
 	for e.remainingSampleCount > 0 {
-		probes, e.err = e.drawProbes(nil, shards, 0, min(e.remainingSampleCount, challenge.MaxSampleCount))
+		probes, e.err = e.drawProbes(nil, covered, min(e.remainingSampleCount, challenge.MaxSampleCount))
 		if e.err != nil {
 			return false
 		}

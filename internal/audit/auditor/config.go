@@ -34,7 +34,7 @@ import (
 // its response an encoded [challenge.SignedResponse]. A POST to [challenge.Route] has the same bodies.
 const MethodChallenge = "audit.challenge/1"
 
-// The one-way peer methods. A release that lacks them ignores them.
+// The one-way peer methods.
 const (
 	methodReferReport   = "audit.refer/1"   // reportReferral
 	methodReceiptSample = "audit.receipt/1" // receiptSample
@@ -117,6 +117,8 @@ type Config struct {
 	IsLedgerFull func() bool
 	// Repairs returns the repairs in progress, without blocking.
 	Repairs func() []attestation.Repair
+	// Budget does not block, and may be nil.
+	Budget func() attestation.Budget
 	// ShardFlags does not block, and may be nil. It is called after Holdings.Inventory, so it covers that claim.
 	ShardFlags func() attestation.ShardFlags
 	Logger     *slog.Logger

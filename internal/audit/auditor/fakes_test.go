@@ -87,7 +87,7 @@ func newEpoch(members *membership.Membership, number uint64, records map[content
 func (e *fakeEpoch) advance(added, retired []testFile) *fakeEpoch {
 	records, number := maps.Clone(e.records), e.state.Header.Epoch+1
 	for _, file := range added {
-		records[file.object.ID] = ledger.ObjectRecord{Object: file.object, AddedEpoch: number}
+		records[file.object.ID] = ledger.ObjectRecord{Object: file.object, Path: file.object.ID.String(), AddedEpoch: number}
 	}
 	for _, file := range retired {
 		records[file.object.ID] = ledger.ObjectRecord{Object: file.object, AddedEpoch: records[file.object.ID].AddedEpoch, RetiredEpoch: number, RetiredUnix: time.Now().Unix()}
@@ -146,6 +146,7 @@ type fakeHoldings struct {
 	mutex  sync.Mutex
 	files  map[content.ID]testFile
 	shards attestation.ShardSet
+	gaps   map[uint32]attestation.EpochRange
 	// missing is the retracted files. A scrub retracts every absent one, unless skipsScrub.
 	missing                                   []content.ID
 	isSilent, skipsScrub, corrupts, isPrivate bool
@@ -181,7 +182,9 @@ func (h *fakeHoldings) deleteFiles(files []testFile) {
 func (h *fakeHoldings) Inventory() attestation.Inventory {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return attestation.Inventory{Epoch: h.ledger.Current().Header.Epoch, Shards: h.shards, Missing: h.missing}
+	inventory := attestation.Inventory{Epoch: h.ledger.Current().Header.Epoch, Shards: h.shards, Missing: h.missing}
+	inventory.SetGaps(h.gaps)
+	return inventory
 }
 
 func (h *fakeHoldings) retract(id content.ID) {

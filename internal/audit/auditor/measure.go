@@ -72,9 +72,9 @@ func (e *auditRun) timeTransfer(ctx context.Context) (shortest time.Duration, is
 }
 
 func (e *auditRun) drawPiece() (download.ObjectQuery, bool) {
-	shards := e.service.listShards(e.inventory.Shards, 0)
+	covered := e.service.selectCovered(&e.inventory, e.inventory.Shards)
 	for range maxRedrawFactor {
-		object, found, err := e.drawObject(shards, 0, true)
+		object, found, err := e.drawObject(covered, true)
 		if err == nil && found && object.Size >= audit.RateProbeBytes {
 			offset := e.random.Int64N(object.Size/audit.RateProbeBytes) * audit.RateProbeBytes
 			return download.ObjectQuery{Object: object, Span: content.Span{Offset: offset, Length: audit.RateProbeBytes}}, true

@@ -34,15 +34,15 @@ type publicRead struct {
 
 // drawPublicReads returns the last failed read, a new one, and one more for each further failure.
 // The draws are independent of the challenge.
-func (e *auditRun) drawPublicReads(shards []uint32) ([]publicRead, error) {
+func (e *auditRun) drawPublicReads(covered population) ([]publicRead, error) {
 	var reads []publicRead
 	if e.failedRead != nil {
 		reads = append(reads, *e.failedRead)
 	}
 	for range min(max(e.publicFailureCount, 1), maxPublicReadCount-1) {
-		object, found, err := e.drawObject(shards, 0, e.random.IntN(2) == 0)
+		object, found, err := e.drawObject(covered, e.random.IntN(2) == 0)
 		if found && object.Size == 0 {
-			object, found, err = e.drawObject(shards, 0, true)
+			object, found, err = e.drawObject(covered, true)
 		}
 		if err != nil {
 			return nil, err

@@ -136,6 +136,10 @@ func TestLargestStatementFitsThePayloadLimit(t *testing.T) {
 	for shard := uint32(0); shard < attestation.MaxShardCount; shard += 4 {
 		statement.Inventory.Shards = statement.Inventory.Shards.With(shard, shard+3)
 	}
+	statement.Inventory.Incomplete, statement.LedgerStalled = statement.Inventory.Shards, true
+	statement.ShardFlags = attestation.ShardFlags{Linked: statement.Inventory.Shards, Oversized: statement.Inventory.Shards}
+	statement.Inventory.Gaps = slices.Repeat([]attestation.GapRun{{FirstShard: 65535, FirstEpoch: 1 << 60, LastEpoch: 1 << 60}}, attestation.MaxGapRunCount)
+	statement.Budget = attestation.Budget{IsCapped: true, RemainingBytes: 1 << 60}
 	repair := attestation.Repair{Shard: 65535, StartUnixMilli: 1 << 42, StoredCount: 1 << 31, TotalCount: 1 << 31, RemainingBytes: 1 << 60, Cursor: 1 << 60, Epoch: 1 << 60}
 	statement.Repairs = slices.Repeat([]attestation.Repair{repair}, attestation.MaxRepairCount)
 	statement.Verdicts = slices.Repeat([]attestation.Verdict{{Server: 32767, AgeMillis: 1 << 31, Epoch: 1 << 60}}, attestation.MaxVerdictCount)

@@ -36,29 +36,36 @@ func (e *auditRun) drawChunk(object content.Object) probe {
 	return probe{challenge.Sample{ID: object.ID, Index: e.random.Int64N(content.ChunkCount(object.Size))}, object.Size}
 }
 
-// drawObject draws a file of shards that the inventory covers and that was added after afterEpoch.
-func (e *auditRun) drawObject(shards []uint32, afterEpoch uint64, byByte bool) (content.Object, bool, error) {
-	for attempt := 0; attempt < maxRedrawFactor && len(shards) > 0; attempt++ {
-		record, found, err := e.service.config.Ledger.SampleObject(e.random, shards, afterEpoch, e.inventory.Epoch, byByte)
-		if err != nil || !found || !e.inventory.IsMissing(record.Object.ID) {
+// drawObject draws a file of p that the inventory covers, from a shard with a gap only if p has no other.
+func (e *auditRun) drawObject(p population, byByte bool) (content.Object, bool, error) {
+	for attempt := 0; attempt < maxRedrawFactor && !p.isEmpty(); attempt++ {
+		shards, epochs := p.shards, attestation.EpochRange{First: p.afterEpoch + 1, Last: e.inventory.Epoch}
+		if len(shards) == 0 {
+			part := p.parts[e.random.IntN(len(p.parts))]
+			shards, epochs = []uint32{part.shard}, part.epochs
+		}
+		record, found, err := e.service.config.Ledger.SampleObject(e.random, shards, epochs.First-1, epochs.Last, byByte)
+		if err != nil || (found && !e.inventory.IsMissing(record.Object.ID)) || (!found && len(p.shards) > 0) {
 			return record.Object, found, err
 		}
 	}
 	return content.Object{}, false, nil
 }
 
-// drawProbes appends up to count samples, alternately uniform by file, which finds dropped small
-// files, and uniform by byte, which finds dropped parts of large ones.
-func (e *auditRun) drawProbes(probes []probe, shards []uint32, afterEpoch uint64, count int) ([]probe, error) {
-	for index, missCount := 0, 0; index < count && missCount < maxRedrawFactor; index++ {
-		object, found, err := e.drawObject(shards, afterEpoch, index%2 == 1)
-		if err != nil {
-			return nil, err
-		}
-		if found {
-			probes = append(probes, e.drawChunk(object))
-		} else {
-			missCount++
+// drawProbes appends up to count samples, alternately uniform by file, which finds dropped small files, and uniform by byte,
+// which finds dropped parts of large ones. Shards with a gap get as many again, so that claiming many dilutes no other.
+func (e *auditRun) drawProbes(probes []probe, p population, count int) ([]probe, error) {
+	for _, stratum := range []population{{shards: p.shards, afterEpoch: p.afterEpoch}, {parts: p.parts}} {
+		for index, missCount := 0, 0; index < count && missCount < maxRedrawFactor; index++ {
+			object, found, err := e.drawObject(stratum, index%2 == 1)
+			if err != nil {
+				return nil, err
+			}
+			if found {
+				probes = append(probes, e.drawChunk(object))
+			} else {
+				missCount++
+			}
 		}
 	}
 	return probes, nil
@@ -72,10 +79,9 @@ func (e *auditRun) drawNewlyClaimed(probes []probe) ([]probe, error) {
 	if e.startedAt.Before(e.suspectUntil) && e.remainingSampleCount == 0 {
 		count = policy.RecoverySampleCount
 	}
-	probes, err := e.drawProbes(probes, s.listShards(e.inventory.Shards.Subtract(e.baseline.Shards), 0), 0, count)
-	if err == nil && e.inventory.Epoch > e.baseline.Epoch {
-		grown := s.listShards(e.inventory.Shards.Intersect(e.baseline.Shards), e.baseline.Epoch)
-		probes, err = e.drawProbes(probes, grown, e.baseline.Epoch, policy.SampleCount)
+	probes, err := e.drawProbes(probes, s.selectCovered(&e.inventory, e.inventory.Shards.Subtract(e.baseline.Shards)), count)
+	if err == nil {
+		probes, err = e.drawProbes(probes, s.selectGrowth(&e.inventory, &e.baseline), policy.SampleCount)
 	}
 	if err != nil {
 		return nil, err

@@ -48,6 +48,7 @@ type Service struct {
 	violations    violation.Evaluator
 	failureWriter stateWriter
 	challenges    challengeStore
+	unverified    unverifiedStore
 	// recordedStatuses are those that violations has seen.
 	recordedStatuses []*audit.ServerStatus
 	fetchedAt        time.Time
@@ -75,6 +76,9 @@ func New(config Config) (*Service, error) {
 		Policy: &s.config.Policy, Monitor: config.Monitor, LookupID: config.Ledger.LookupID, MeshTime: config.Gossip.Now, Store: failures,
 	}
 	s.loadChallenges()
+	if err := s.unverified.load(config.DataDirectory, s.tracker.tracker); err != nil {
+		s.logger.Warn("ignoring the stored durations of unverified servers", "file", unverifiedFileName, "error", err)
+	}
 	s.inbox.wake = make(chan struct{}, 1)
 	s.subscribeToGossip()
 	s.view.Store(&view{snapshot: new(audit.Snapshot), changed: make(chan struct{})})
@@ -162,6 +166,7 @@ func (s *Service) step(ctx context.Context) {
 	s.attestIfDue(now)
 	s.writeFailures(ctx, now)
 	s.writeChallenges(ctx, now)
+	s.writeUnverified(ctx, own, now)
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -11,7 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// methodWitness asks a holder when it delivered some chunks. A release that lacks it gives no testimony.
+// methodWitness asks a holder when it delivered some chunks.
 const methodWitness = "audit.witness/2"
 
 const maxWitnessQueryBytes = 1024

@@ -20,7 +20,7 @@ import (
 // Limits on an attestation.
 const (
 	// MaxPayloadBytes bounds the encoded statement, and MaxEncodedBytes its signed envelope.
-	MaxPayloadBytes = 80 << 10
+	MaxPayloadBytes = 112 << 10
 	MaxEncodedBytes = MaxPayloadBytes + 128
 	// MaxAddressLength bounds the public URL and the peer address, in bytes.
 	MaxAddressLength = 512
@@ -56,12 +56,21 @@ type Statement struct {
 	// Scrubbing is set while the server checks its disk after an audit loss. No claim counts meanwhile.
 	Scrubbing bool `cbor:"14,keyasint,omitempty"`
 	// Duplicate is set after the signer has seen another incarnation of its key attest.
-	Duplicate *Duplicate `cbor:"15,keyasint,omitempty"`
-	// ShardFlags is zero before format 2.
-	ShardFlags ShardFlags `cbor:"16,keyasint,omitzero"`
-	// FlagExpiries and Measurements require format 2.
+	Duplicate    *Duplicate    `cbor:"15,keyasint,omitempty"`
+	ShardFlags   ShardFlags    `cbor:"16,keyasint,omitzero"`
 	FlagExpiries []FlagExpiry  `cbor:"17,keyasint,omitempty"`
 	Measurements []Measurement `cbor:"18,keyasint,omitempty"`
+	// LedgerStalled is set while the signer has failed to store the epoch after Epoch for the policy's
+	// AttestationMinInterval. As an auditor it then abstains on the files of later epochs.
+	LedgerStalled bool `cbor:"19,keyasint,omitempty"`
+	// Budget is zero unless the signer has a monthly cap.
+	Budget Budget `cbor:"20,keyasint,omitzero"`
+}
+
+// Budget is what a monthly cap still allows a server to send to readers.
+type Budget struct {
+	IsCapped       bool   `cbor:"1,keyasint,omitempty"`
+	RemainingBytes uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Duplicate acknowledges an attestation of another incarnation of the same key. It proves to

@@ -9,16 +9,19 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// MaxMissingCount bounds [Inventory.Missing]. A server that lacks more retracts whole shards.
+// MaxMissingCount bounds [Inventory.Missing]. A server that lacks more attests gaps.
 const MaxMissingCount = 256
 
-// Inventory claims every live file of Shards that was added at or before Epoch, except Missing.
-// The zero value claims nothing.
+// Inventory claims every live file of Shards that was added at or before Epoch, except Missing,
+// and except those that were added in the gap of an incomplete shard. The zero value claims nothing.
 type Inventory struct {
 	Epoch  uint64   `cbor:"1,keyasint"`
 	Shards ShardSet `cbor:"2,keyasint"`
 	// Missing is in ascending order, without duplicates. See [SortIDs].
 	Missing []content.ID `cbor:"3,keyasint,omitempty"`
+	// Incomplete has the shards with a gap. Gaps is in ascending order of shard. See [Inventory.SetGaps].
+	Incomplete ShardSet `cbor:"4,keyasint,omitzero"`
+	Gaps       []GapRun `cbor:"5,keyasint,omitempty"`
 }
 
 // ShardFlags names the shards for which other servers must rely less on the signer. A false flag
@@ -30,7 +33,7 @@ type ShardFlags struct {
 	Oversized ShardSet `cbor:"2,keyasint"`
 }
 
-// ClaimDigest identifies the Shards and Missing of an inventory, whatever its epoch.
+// ClaimDigest identifies an inventory, whatever its epoch.
 type ClaimDigest [16]byte
 
 func compareIDs(a, b content.ID) int { return bytes.Compare(a[:], b[:]) }
@@ -42,8 +45,15 @@ func SortIDs(ids []content.ID) []content.ID {
 }
 
 // Covers reports whether the inventory claims the live file id that was added in addedEpoch.
+// An addedEpoch of 0 asks whether the server may have the file.
 func (i *Inventory) Covers(id content.ID, addedEpoch uint64, shardBits int) bool {
-	return addedEpoch <= i.Epoch && i.Shards.Contains(content.Shard(id, shardBits)) && !i.IsMissing(id)
+	shard := content.Shard(id, shardBits)
+	return i.Shards.Contains(shard) && i.CoversInShard(id, addedEpoch, shard)
+}
+
+// CoversInShard is [Inventory.Covers] for a file of shard, which is in Shards.
+func (i *Inventory) CoversInShard(id content.ID, addedEpoch uint64, shard uint32) bool {
+	return addedEpoch <= i.Epoch && (addedEpoch == 0 || !i.FindGap(shard).Contains(addedEpoch)) && !i.IsMissing(id)
 }
 
 // IsMissing reports whether id is in Missing.
@@ -55,24 +65,28 @@ func (i *Inventory) IsMissing(id content.ID) bool {
 	return found
 }
 
-// Intersect returns the inventory that covers the files that both cover.
-// Its Missing may exceed [MaxMissingCount].
+// Intersect returns the inventory that covers the files that both cover, except those between two gaps of one shard.
+// It may exceed the limits of an attestation.
 func (i *Inventory) Intersect(other *Inventory) Inventory {
 	missing := i.Missing
 	if !slices.Equal(missing, other.Missing) {
 		missing = SortIDs(slices.Concat(missing, other.Missing))
 	}
-	return Inventory{Epoch: min(i.Epoch, other.Epoch), Shards: i.Shards.Intersect(other.Shards), Missing: missing}
+	result := Inventory{Epoch: min(i.Epoch, other.Epoch), Shards: i.Shards.Intersect(other.Shards), Missing: missing}
+	result.intersectGaps(i, other)
+	return result
 }
 
-// HasSameClaim reports whether both inventories have the same Shards and Missing.
+// HasSameClaim reports whether both inventories are equal apart from their epochs.
 func (i *Inventory) HasSameClaim(other *Inventory) bool {
-	return i.Shards.Equal(other.Shards) && slices.Equal(i.Missing, other.Missing)
+	return i.Shards.Equal(other.Shards) && slices.Equal(i.Missing, other.Missing) && i.hasSameGaps(other)
 }
 
 // Digest returns the value by which a verdict names the claim that it sampled.
 func (i *Inventory) Digest() ClaimDigest {
-	hash := signing.HashValue("claim/1", Inventory{Shards: i.Shards, Missing: i.Missing})
+	claim := *i
+	claim.Epoch = 0
+	hash := signing.HashValue("claim/1", claim)
 	return ClaimDigest(hash[:len(ClaimDigest{})])
 }
 
@@ -85,5 +99,5 @@ func (i *Inventory) validate() error {
 			return fmt.Errorf("missing ID at index=%d is not in ascending order", index)
 		}
 	}
-	return nil
+	return i.validateGaps()
 }

@@ -37,7 +37,7 @@ const (
 	OutcomeFalseVerdicts
 	// OutcomeFalseReceipt means that the server cannot prove a file for which it signed a receipt.
 	OutcomeFalseReceipt
-	// OutcomeOutsourcing means that other holders deliver the chunks that the server is challenged for. It requires format 2.
+	// OutcomeOutsourcing means that other holders deliver the chunks that the server is challenged for.
 	OutcomeOutsourcing
 
 	// MaxOutcome is the highest valid outcome.

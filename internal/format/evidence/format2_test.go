@@ -12,6 +12,8 @@ import (
 )
 
 func setOptionalFields(s *attestation.Statement) {
+	s.Inventory.SetGaps(map[uint32]attestation.EpochRange{1: {First: 2, Last: attestation.OpenEnd}})
+	s.LedgerStalled, s.Budget = true, attestation.Budget{IsCapped: true, RemainingBytes: 1}
 	s.Inventory.Missing = []content.ID{{1}}
 	s.Verdicts = []attestation.Verdict{{
 		Server: 1, Outcome: attestation.OutcomeFalseReceipt, AgeMillis: 2, Epoch: 8, Claim: attestation.ClaimDigest{3},

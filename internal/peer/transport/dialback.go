@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -44,8 +43,7 @@ func (t *Transport) CheckInbound(ctx context.Context, address string) error {
 	for _, peer := range peers {
 		calls.Go(func() {
 			response, err := t.Call(ctx, peer, methodDialBack, []byte(address))
-			_, lacksMethod := errors.AsType[*RemoteError](err)
-			results <- len(response) > 0 || (lacksMethod && !members.HasFormat(2))
+			results <- err == nil && len(response) > 0
 		})
 	}
 	for range peers {

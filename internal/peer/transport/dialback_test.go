@@ -2,8 +2,6 @@ package transport
 
 import (
 	"testing"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
 func TestCheckInboundNeedsAnotherOperatorToReachTheAddress(t *testing.T) {
@@ -18,16 +16,4 @@ func TestCheckInboundNeedsAnotherOperatorToReachTheAddress(t *testing.T) {
 		}
 	}
 	second.requireEcho(t, first)
-}
-
-func TestCheckInboundAcceptsAPeerWithoutTheMethodOnlyInFormat1(t *testing.T) {
-	for _, archive := range []membershiptest.Archive{membershiptest.NewFormat1(2, 2), membershiptest.New(2, 2)} {
-		members := archive.Genesis.Members
-		first, second := startServer(t, archive.ServerKeys[0], members), startServer(t, archive.ServerKeys[1], members)
-		first.learnAddress(second)
-		second.methods.Delete(methodDialBack)
-		if err := first.CheckInbound(t.Context(), first.config.Listener.Addr().String()); (err != nil) != members.HasFormat(2) {
-			t.Errorf("format=%d: CheckInbound = %v", members.Format, err)
-		}
-	}
 }

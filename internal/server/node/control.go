@@ -140,6 +140,7 @@ func (s *Services) measureDrain(ctx context.Context) (holdings.DrainStatus, erro
 	check := s.Repairer.CheckDrain()
 	status, err := s.Holdings.MeasureDrain(ctx, check.IsHeldElsewhere)
 	status.AwaitedServerCount, status.MissingVoterCount, status.IsVoteRequired = check.AwaitedServerCount, check.MissingVoterCount, check.IsVoteRequired
+	status.AbsentServerCount, status.AbsenceSeconds, status.CappedServerCount = check.AbsentServerCount, int64(check.AbsenceDelay.Seconds()), check.CappedServerCount
 	status.LacksReceipts, status.IsReceiptRequired = check.LacksReceipts, check.IsReceiptRequired
 	if status.IsDraining && status.NeededCount == status.UncertifiedCount && !check.HasVerifiedPeer {
 		return catchingUp, nil

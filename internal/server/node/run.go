@@ -159,12 +159,7 @@ func (n *node) watchServices(ctx context.Context, s *Services, dataVolume *volum
 	defer ticker.Stop()
 	inventoryChanges := s.Holdings.Changes()
 	for {
-		ledgerChanged := s.Ledger.Changed()
-		if s.Ledger.Current().Members.HasFormat(3) && dataVolume.MarkUpgraded() == nil { // A failed write is repeated at the next tick.
-			ledgerChanged = nil
-		}
 		select {
-		case <-ledgerChanged:
 		case <-ticker.C:
 			if err := dataVolume.Check(); err != nil {
 				return err

@@ -175,8 +175,12 @@ func (n *node) buildStorage(s *Services) (err error) {
 		ShardFlags:     func() attestation.ShardFlags { return s.Repairer.MarkRefusedShards(s.Holdings.ShardFlags()) },
 		Repairs:        func() []attestation.Repair { return s.Repairer.Repairs() },
 		FindNewerEntry: s.findNewerEntry,
-		IsLedgerFull:   s.Ledger.IsDiskFull,
-		ConfirmEpoch:   s.Catchup.ConfirmEpochWithoutLease, FetchProvenEpoch: s.Catchup.FetchProvenEpoch,
+		Budget: func() attestation.Budget {
+			remainingBytes, isCapped := s.bandwidth.GetMonthlyBudget()
+			return attestation.Budget{IsCapped: isCapped, RemainingBytes: uint64(max(0, remainingBytes))}
+		},
+		IsLedgerFull: s.Ledger.IsDiskFull,
+		ConfirmEpoch: s.Catchup.ConfirmEpochWithoutLease, FetchProvenEpoch: s.Catchup.FetchProvenEpoch,
 		FetchObject:   func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
 		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
 	})

@@ -65,13 +65,13 @@ func (s *Service) AdoptAndReport(ctx context.Context) (AdoptStatus, error) {
 	defer func() { <-s.adoptSlot }()
 	s.withLock(func() { s.adoptStatus = AdoptStatus{IsRunning: true} })
 	defer s.withLock(func() { s.adoptStatus.IsRunning = false })
-	defer s.requestReclaimScan()
+	defer s.inventory.requestShortfallScan()
 	err := s.store.Adopt(ctx, s.config.AdoptDirectories, objectstore.AdoptHooks{
 		IsExpired:       s.collector.isExpired,
 		OnLink:          s.recordLink,
 		OnRestoredLinks: s.deleteRestoredLinks,
 		OnUnlink: func(id content.ID) error {
-			_, err := s.retractObject(id)
+			_, err := s.inventory.retractObject(id)
 			return err
 		},
 		OnProgress: func(counts objectstore.AdoptCounts) { s.withLock(func() { s.adoptStatus.AdoptCounts = counts }) },
@@ -127,12 +127,11 @@ func (s *Service) runAdopter(ctx context.Context) {
 		duration := time.Since(start)
 		if s.isAdopting.Load() {
 			// The repairer must not see shards that were incomplete before the links existed.
-			s.logFailure("scan adopted shards", s.scanShards(ctx, needsScan))
-			s.withLock(s.claims.markChanged)
+			s.logFailure("scan adopted shards", s.inventory.scanShards(ctx, needsScan))
+			s.withLock(s.inventory.claims.markChanged)
 			s.isAdopting.Store(false)
 		}
-		s.updateClaims(func(*claims) {})
-		s.announce()
+		s.inventory.announce()
 		if !s.mayHaveLinks() || wakeup.Sleep(ctx, min(adoptLossPauseFactor*duration, maxAdoptPause)) != nil {
 			return
 		}

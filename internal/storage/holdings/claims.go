@@ -1,29 +1,25 @@
 package holdings
 
 import (
-	"time"
+	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 const (
-	// maxListedCount bounds the missing IDs in an inventory, apart from those of partial claims. Past it, whole shards are retracted.
-	maxListedCount = min(attestation.MaxMissingCount, 64)
-	// maxListedNewCount is the length of that list up to which it takes newly added files. Past
-	// it the inventory's epoch stays behind instead, which leaves room in the list for damage.
-	maxListedNewCount = maxListedCount / 4
-	// maxTrackedCount is the number of missing objects from which newly added ones are recorded
-	// by shard instead of by ID.
-	maxTrackedCount = 1024
+	// From maxTrackedCount missing objects, those of a shard beyond minShardTrackedCount are recorded by their epochs alone.
+	maxTrackedCount      = 2048
+	minShardTrackedCount = 4
 )
 
 // shardFlags is the state of one shard.
 type shardFlags uint8
 
 const (
-	// isClaimed: every live object added up to followedEpoch is stored, or is in missing or backlog.
+	// isClaimed: every live object added up to claims.epoch is stored, or is in the shard's shortfall.
 	isClaimed shardFlags = 1 << iota
 	// isOccupied: the shard may have stored objects.
 	isOccupied
@@ -33,20 +29,19 @@ const (
 	isIncomplete
 	// needsScan: the shard lacked objects at its last scan, or had none, and may be complete.
 	needsScan
-	// isPartial: the shard was claimed with missing objects, which count against maxPartialListedCount.
-	isPartial
+	_ // The state files of formats 1 to 3 may have this bit.
 	// hasLinks: a live object of the shard may be a link into an adopted tree.
 	hasLinks
 	// hasOversized: the shard is assigned or claimed, and its last scan found an oversized missing object.
 	hasOversized
 
-	savedFlags = isClaimed | isOccupied | isPartial | hasLinks
+	savedFlags = isClaimed | isOccupied | hasLinks
 )
 
 // missingObject is a live object that the store lacks.
 type missingObject struct {
-	addedEpoch uint64
-	since      time.Time
+	// epochs holds each added epoch that the object has had since the last scan.
+	epochs attestation.EpochRange
 	// byteCount is the space that the object needs. It is 0 until a scan has found it missing.
 	byteCount int64
 	// isOversized means that the object exceeds the available space, so nothing waits for it.
@@ -55,33 +50,34 @@ type missingObject struct {
 	isLost bool
 }
 
-// backlogEntry is the oldest missing object of a shard that lacks more than are tracked.
-type backlogEntry struct {
-	missingObject
-	id content.ID
+func newMissingObject(addedEpoch uint64) missingObject {
+	return missingObject{epochs: attestation.EpochRange{First: addedEpoch, Last: addedEpoch}}
 }
 
 type missingSet = map[content.ID]missingObject
 
-// claims derives the inventory from what scans found. It does no I/O and has no clock. Its size
-// depends on the number of shards and of missing objects, never on the number stored.
+// shortfall is what one claimed shard lacks.
+type shortfall struct {
+	objects missingSet
+	// untracked holds the added epochs of further missing objects, or is zero. Only a scan narrows it.
+	untracked attestation.EpochRange
+}
+
+// claims records what scans found. It does no I/O and has no clock. Its size depends
+// on the number of shards, never on the number of objects.
 type claims struct {
 	shardBits int
 	shards    []shardFlags
-	// followedEpoch is the last epoch whose additions were looked for in the claimed shards.
-	followedEpoch uint64
-	// epoch is the inventory's epoch. It is at most followedEpoch, and decreases only while isUnconfirmed or isEpochHeld is set.
+	// storedEpochs holds, by shard, the added epochs of the live objects that were found stored. It starts at 1 unless
+	// a scan has found a later start, and is zero if one found none. It decides what is worth claiming, never what is true.
+	storedEpochs []attestation.EpochRange
+	// epoch is the last one whose additions were looked for in the claimed shards.
 	epoch uint64
-	// isEpochHeld keeps epoch from advancing while claims are recovered.
-	isEpochHeld bool
 	// isUnconfirmed means that the claims were loaded for epochs that the ledger lacked. They cover no object until they are scanned.
 	isUnconfirmed bool
-	// missing has entries for claimed shards only.
-	missing      map[uint32]missingSet
-	missingCount int
-	// backlog has the oldest missing object of each claimed shard that lacks more than missing
-	// names. Only a scan clears an entry, and the inventory's epoch stays before it.
-	backlog map[uint32]backlogEntry
+	// shortfalls has entries for claimed shards only, with trackedCount objects in all.
+	shortfalls   map[uint32]*shortfall
+	trackedCount int
 	// inventory and shardFlags cache the results of their getters, and are nil after a change.
 	inventory  *attestation.Inventory
 	shardFlags *attestation.ShardFlags
@@ -92,22 +88,13 @@ type claims struct {
 	skipped []bool
 	// declinedCopies has the shards whose links were to be replaced with copies that do not fit.
 	declinedCopies map[uint32]declinedCopy
-	// lostCounts has the number of lost objects of each shard at its last retraction in this process.
-	lostCounts map[uint32]int64
-	// reclaimable has the shards whose last retraction was for their losses. Each is claimed again when
-	// those have returned, whether or not it is assigned: a full server is assigned only what it claims.
-	reclaimable map[uint32]bool
-	// checkedRoot is the manifest in which the missing objects were last looked up.
-	checkedRoot signing.Hash
-	// coveredThroughEpoch is the newest added epoch of an object found in a claimed shard.
-	coveredThroughEpoch uint64
 }
 
 func newClaims(shardBits int) *claims {
 	return &claims{
 		shardBits: shardBits, shards: make([]shardFlags, 1<<shardBits), skipped: make([]bool, 1<<shardBits),
-		missing: map[uint32]missingSet{}, backlog: map[uint32]backlogEntry{}, declinedCopies: map[uint32]declinedCopy{},
-		lostCounts: map[uint32]int64{}, reclaimable: map[uint32]bool{},
+		storedEpochs: slices.Repeat([]attestation.EpochRange{{First: 1, Last: 1}}, 1<<shardBits),
+		shortfalls:   map[uint32]*shortfall{}, declinedCopies: map[uint32]declinedCopy{},
 	}
 }
 
@@ -127,11 +114,6 @@ func (c *claims) setAttestedFlag(shard uint32, flag shardFlags, isSet bool) {
 	}
 }
 
-// isListed reports whether the inventory names object as missing. Otherwise it may hold the epoch back.
-func (c *claims) isListed(object missingObject) bool {
-	return object.addedEpoch <= c.epoch || object.isOversized
-}
-
 func (c *claims) markOccupied(shard uint32) {
 	c.isUnsaved = c.isUnsaved || !c.has(shard, isOccupied)
 	c.shards[shard] |= isOccupied
@@ -139,11 +121,7 @@ func (c *claims) markOccupied(shard uint32) {
 
 // lacksObjects reports whether shard is assigned or claimed, and known to lack objects.
 func (c *claims) lacksObjects(shard uint32) bool {
-	if !c.has(shard, isClaimed) {
-		return c.has(shard, isIncomplete)
-	}
-	_, hasBacklog := c.backlog[shard]
-	return hasBacklog || c.missing[shard] != nil
+	return c.has(shard, isIncomplete) || c.shortfalls[shard] != nil
 }
 
 // listShards returns, in ascending order, the shards for which isSelected is true.
@@ -161,13 +139,11 @@ func (c *claims) assign(shard uint32, isNowAssigned bool) {
 	switch {
 	case !isNowAssigned:
 		c.shards[shard] &^= isAssigned | isIncomplete
-		if !c.isReclaimable(shard) {
-			c.shards[shard] &^= needsScan
-		}
 		if !c.has(shard, isOccupied) {
 			c.retractShard(shard)
 		}
 		if !c.has(shard, isClaimed) {
+			c.shards[shard] &^= needsScan
 			c.setAttestedFlag(shard, hasOversized, false)
 		}
 	case !c.has(shard, isAssigned|isClaimed):
@@ -177,34 +153,64 @@ func (c *claims) assign(shard uint32, isNowAssigned bool) {
 	}
 }
 
-func (c *claims) isReclaimable(shard uint32) bool {
-	return c.shards[shard]&(isOccupied|isClaimed) == isOccupied && c.reclaimable[shard]
+// claimShard claims shard except for missing, the result of a scan.
+func (c *claims) claimShard(shard uint32, missing missingSet) {
+	c.shards[shard] = c.shards[shard]&^isIncomplete | isClaimed
+	c.replaceShortfall(shard, missing)
+	c.markChanged()
 }
 
 // retractShard stops claiming shard.
 func (c *claims) retractShard(shard uint32) {
-	c.isUnsaved = c.isUnsaved || c.reclaimable[shard]
-	delete(c.reclaimable, shard)
 	if !c.has(shard, isClaimed) {
 		return
 	}
-	c.shards[shard] &^= isClaimed | isPartial
+	c.shards[shard] &^= isClaimed
 	if c.has(shard, isAssigned) {
 		c.shards[shard] |= isIncomplete
 	} else {
 		c.setAttestedFlag(shard, hasOversized, false)
 	}
-	delete(c.lostCounts, shard)
-	for _, object := range c.missing[shard] {
-		if object.isLost {
-			c.lostCounts[shard]++
-		}
-	}
-	c.missingCount -= len(c.missing[shard])
-	delete(c.missing, shard)
-	delete(c.backlog, shard)
+	c.replaceShortfall(shard, nil)
 	c.markChanged()
 	c.isRetracted = c.isRetracted || c.has(shard, isOccupied)
+}
+
+// replaceShortfall tracks the oldest of missing by ID.
+func (c *claims) replaceShortfall(shard uint32, missing missingSet) {
+	if previous := c.shortfalls[shard]; previous != nil {
+		c.trackedCount -= len(previous.objects)
+		delete(c.shortfalls, shard)
+	}
+	oldestFirst := func(a, b content.ID) int {
+		return cmp.Or(cmp.Compare(missing[a].epochs.First, missing[b].epochs.First), slices.Compare(a[:], b[:]))
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(missing), oldestFirst) {
+		c.trackMissing(shard, id, missing[id])
+	}
+}
+
+func (c *claims) trackMissing(shard uint32, id content.ID, object missingObject) {
+	if c.shortfalls[shard] == nil {
+		c.shortfalls[shard] = &shortfall{objects: missingSet{}}
+	}
+	lacked := c.shortfalls[shard]
+	switch _, isKnown := lacked.objects[id]; {
+	case isKnown:
+		lacked.objects[id] = object
+	case c.trackedCount < maxTrackedCount || len(lacked.objects) < minShardTrackedCount:
+		lacked.objects[id] = object
+		c.trackedCount++
+	default:
+		lacked.untracked = lacked.untracked.Extend(object.epochs)
+	}
+}
+
+// findMissing returns what is recorded about object, which is missing from shard. isNewLoss means that the inventory may cover it.
+func (c *claims) findMissing(shard uint32, id content.ID, object missingObject) (known missingObject, isNewLoss bool) {
+	lacked := cmp.Or(c.shortfalls[shard], &shortfall{})
+	known, isKnown := lacked.objects[id]
+	return known, !isKnown && object.epochs.First <= c.epoch && !lacked.untracked.Contains(object.epochs.First)
 }
 
 // addMissing records that a live object is absent, and reports whether the inventory covered it.
@@ -213,36 +219,14 @@ func (c *claims) addMissing(id content.ID, object missingObject) (wasCovered boo
 	if !c.has(shard, isClaimed) {
 		return false
 	}
-	if !c.has(shard, isOccupied) && object.addedEpoch > c.epoch {
-		// The claim covers nothing. Without it, an empty disk does not hold the epoch back.
-		c.retractShard(shard)
+	known, wasCovered := c.findMissing(shard, id, object)
+	if !c.has(shard, isOccupied) && !wasCovered {
+		c.retractShard(shard) // The claim covers nothing.
 		return false
 	}
-	if known, ok := c.missing[shard][id]; ok {
-		if known.isOversized != object.isOversized {
-			known.isOversized = object.isOversized
-			c.markChanged()
-		}
-		known.addedEpoch, known.byteCount = min(known.addedEpoch, object.addedEpoch), max(known.byteCount, object.byteCount)
-		c.missing[shard][id] = known
-		return false
-	}
-	if !c.isListed(object) && c.missingCount >= maxTrackedCount {
-		if oldest, ok := c.backlog[shard]; !ok || object.addedEpoch < oldest.addedEpoch {
-			c.backlog[shard] = backlogEntry{object, id}
-		}
-		return false
-	}
-	if c.missing[shard] == nil {
-		c.missing[shard] = missingSet{}
-	}
-	wasCovered = object.addedEpoch <= c.epoch
-	object.isLost = wasCovered
-	c.missing[shard][id] = object
-	c.missingCount++
-	if c.isListed(object) {
-		c.markChanged()
-	}
+	known.epochs, known.isLost = known.epochs.Extend(object.epochs), known.isLost || wasCovered
+	c.trackMissing(shard, id, known)
+	c.markChanged()
 	c.isRetracted = c.isRetracted || wasCovered
 	return wasCovered
 }
@@ -251,70 +235,60 @@ func (c *claims) addMissing(id content.ID, object missingObject) (wasCovered boo
 func (c *claims) addPresent(id content.ID) {
 	shard := content.Shard(id, c.shardBits)
 	c.markOccupied(shard)
-	c.forgetMissing(shard, id)
-	if _, hasBacklog := c.backlog[shard]; hasBacklog || c.has(shard, isIncomplete|hasOversized) || c.isReclaimable(shard) {
+	lacked := cmp.Or(c.shortfalls[shard], &shortfall{})
+	if object, isKnown := lacked.objects[id]; isKnown {
+		delete(lacked.objects, id)
+		c.trackedCount--
+		c.storedEpochs[shard] = c.storedEpochs[shard].Extend(object.epochs)
+		c.markChanged()
+	}
+	if len(lacked.objects) == 0 && lacked.untracked.IsZero() {
+		delete(c.shortfalls, shard)
+	}
+	if !lacked.untracked.IsZero() || c.has(shard, isIncomplete|hasOversized) {
 		c.shards[shard] |= needsScan
 	}
 }
 
-func (c *claims) forgetMissing(shard uint32, id content.ID) {
-	if _, ok := c.missing[shard][id]; ok {
-		delete(c.missing[shard], id)
-		c.missingCount--
-		c.markChanged()
-	}
-	if len(c.missing[shard]) == 0 {
-		delete(c.missing, shard)
-		c.shards[shard] &^= isPartial
-	}
-}
-
-// applyScan takes every missing object of shard, as of followedEpoch, and claims the shard if it
-// is assigned and complete. It reports whether the inventory covered one of them.
-func (c *claims) applyScan(shard uint32, missing missingSet) (wasCovered bool) {
+// applyScan takes the epochs of the stored objects of shard, and every missing one as of c.epoch. It claims an assigned
+// shard that lacks none, or only oversized ones, which must block no other. It reports whether the inventory covered one of missing.
+func (c *claims) applyScan(shard uint32, stored attestation.EpochRange, missing missingSet) (wasCovered bool) {
 	c.shards[shard] &^= needsScan | isIncomplete
+	previousStored, oversizedCount := c.storedEpochs[shard], 0
+	c.storedEpochs[shard] = stored
+	for id, object := range missing {
+		known, isNewLoss := c.findMissing(shard, id, object)
+		isNewLoss = isNewLoss && c.has(shard, isClaimed)
+		object.isLost, wasCovered = known.isLost || isNewLoss, wasCovered || isNewLoss
+		missing[id] = object
+		if object.isOversized {
+			oversizedCount++
+		}
+	}
 	switch {
 	case c.has(shard, isClaimed):
-		for id := range c.missing[shard] {
-			if _, isStillMissing := missing[id]; !isStillMissing {
-				c.forgetMissing(shard, id)
-			}
-		}
-		oldest, hadBacklog := c.backlog[shard]
-		delete(c.backlog, shard)
-		for id, object := range missing {
-			if hadBacklog && object.addedEpoch == oldest.addedEpoch {
-				object.since = oldest.since
-			}
-			wasCovered = c.addMissing(id, object) || wasCovered
+		previous := cmp.Or(c.shortfalls[shard], &shortfall{})
+		c.replaceShortfall(shard, missing)
+		current := cmp.Or(c.shortfalls[shard], &shortfall{})
+		if !maps.Equal(previous.objects, current.objects) || previous.untracked != current.untracked || (len(missing) > 0 && stored != previousStored) {
+			c.markChanged()
 		}
 	case !c.has(shard, isAssigned):
-		if c.isReclaimable(shard) {
-			c.claimStored(shard, missing, 0)
-		}
-	case len(missing) > 0:
-		c.shards[shard] |= isIncomplete
+	case len(missing) == 0 || (oversizedCount == len(missing) && c.has(shard, isOccupied)):
+		c.claimShard(shard, missing)
 	default:
-		c.shards[shard] |= isClaimed
-		c.markChanged()
+		c.shards[shard] |= isIncomplete
 	}
-	c.skipOversized(shard, missing)
+	c.setAttestedFlag(shard, hasOversized, oversizedCount > 0 && c.has(shard, isAssigned|isClaimed))
+	c.isRetracted = c.isRetracted || wasCovered
 	return wasCovered
 }
 
-// getInventory returns the inventory. Callers share its Missing and do not modify it.
+// getInventory returns the inventory. Callers share its slices and do not modify them.
 func (c *claims) getInventory() attestation.Inventory {
 	if c.inventory == nil {
-		var ids []content.ID
-		for _, objects := range c.missing {
-			for id, object := range objects {
-				if c.isListed(object) {
-					ids = append(ids, id)
-				}
-			}
-		}
-		shards := c.listShards(func(shard uint32) bool { return c.has(shard, isClaimed) })
-		c.inventory = &attestation.Inventory{Shards: attestation.NewShardSet(shards...), Missing: attestation.SortIDs(ids)}
+		claimed := attestation.NewShardSet(c.listShards(func(shard uint32) bool { return c.has(shard, isClaimed) })...)
+		c.inventory = new(buildInventory(claimed, c.shortfalls, c.storedEpochs))
 	}
 	c.inventory.Epoch = c.epoch
 	if c.isUnconfirmed {

@@ -1,9 +1,7 @@
 package holdings
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 
@@ -43,22 +41,40 @@ func (m *claimsModel) certify(t *rapid.T) {
 
 func (m *claimsModel) follow(*rapid.T) {
 	for _, object := range m.objects {
-		if object.addedEpoch > m.claims.followedEpoch && !object.isStored {
-			m.claims.addMissing(object.id, missingObject{addedEpoch: object.addedEpoch, since: time.Unix(1, 0)})
+		if object.addedEpoch > m.claims.epoch && object.isStored {
+			m.claims.storedEpochs[object.shard()] = m.claims.storedEpochs[object.shard()].Extend(newMissingObject(object.addedEpoch).epochs)
+		} else if object.addedEpoch > m.claims.epoch {
+			m.claims.addMissing(object.id, newMissingObject(object.addedEpoch))
 		}
 	}
-	m.claims.followedEpoch = m.epoch
+	m.claims.epoch = m.epoch
+	m.claims.markChanged()
 }
 
 func (m *claimsModel) scanShard(shard uint32) missingSet {
 	missing := missingSet{}
+	var stored attestation.EpochRange
 	for _, object := range m.objects {
-		if object.shard() == shard && !object.isStored && object.addedEpoch <= m.claims.followedEpoch {
-			missing[object.id] = missingObject{addedEpoch: object.addedEpoch, since: time.Unix(1, 0)}
+		if object.shard() == shard && object.isStored {
+			stored = stored.Extend(newMissingObject(object.addedEpoch).epochs)
+		}
+		if object.shard() == shard && !object.isStored && object.addedEpoch <= m.claims.epoch {
+			missing[object.id] = newMissingObject(object.addedEpoch)
 		}
 	}
-	m.claims.applyScan(shard, missing)
+	m.claims.applyScan(shard, stored, missing)
 	return missing
+}
+
+// restart replaces the claims by those of the state file, and assigns every shard.
+func (m *claimsModel) restart() {
+	var state savedState
+	state.captureClaims(m.claims)
+	m.claims = newClaims(modelShardBits)
+	state.restoreClaims(m.claims, false)
+	for shard := range uint32(1 << modelShardBits) {
+		m.claims.assign(shard, true)
+	}
 }
 
 // setStored stores or loses every period-th object.
@@ -71,7 +87,7 @@ func (m *claimsModel) setStored(isStored bool, period int) {
 		if isStored {
 			m.claims.addPresent(object.id)
 		} else {
-			m.claims.addMissing(object.id, missingObject{addedEpoch: object.addedEpoch, since: time.Unix(1, 0)})
+			m.claims.addMissing(object.id, newMissingObject(object.addedEpoch))
 		}
 	}
 }
@@ -91,17 +107,21 @@ func TestInventoryNeverCoversAnAbsentObjectAndRecovers(t *testing.T) {
 			"scan":    func(t *rapid.T) { m.scanShard(shards.Draw(t, "shard")) },
 			"claim part": func(t *rapid.T) {
 				shard := shards.Draw(t, "shard")
-				m.claims.claimPartially(shard, m.scanShard(shard), maxPartialListedCount)
+				m.claims.claimShard(shard, m.scanShard(shard))
 			},
 			"assign":  func(t *rapid.T) { m.claims.assign(shards.Draw(t, "shard"), rapid.Bool().Draw(t, "isAssigned")) },
 			"store":   func(t *rapid.T) { m.setStored(true, periods.Draw(t, "period")) },
 			"lose":    func(t *rapid.T) { m.setStored(false, periods.Draw(t, "period")) },
-			"timeout": func(*rapid.T) { m.claims.advanceInventoryEpoch(time.Unix(2, 0)) },
+			"restart": func(*rapid.T) { m.restart() },
+			"add again": func(*rapid.T) { // As the commit of staged objects does.
+				m.epoch++
+				for index := 0; index < len(m.objects); index += 7 {
+					m.objects[index].addedEpoch = m.epoch
+				}
+			},
 			"": func(t *rapid.T) {
-				m.claims.advanceInventoryEpoch(time.Time{})
 				inventory := m.claims.getInventory()
-				otherMissing := slices.DeleteFunc(slices.Clone(inventory.Missing), func(id content.ID) bool { return m.claims.has(content.Shard(id, modelShardBits), isPartial) })
-				if inventory.Epoch < previousEpoch || inventory.Epoch > m.epoch || len(otherMissing) > maxListedCount || len(inventory.Missing) > attestation.MaxMissingCount {
+				if inventory.Epoch < previousEpoch || inventory.Epoch > m.epoch || (&attestation.Statement{Epoch: m.epoch, Inventory: inventory}).Validate() != nil {
 					t.Fatalf("epoch=%d after %d, missingCount=%d", inventory.Epoch, previousEpoch, len(inventory.Missing))
 				}
 				previousEpoch = inventory.Epoch
@@ -121,9 +141,33 @@ func TestInventoryNeverCoversAnAbsentObjectAndRecovers(t *testing.T) {
 				m.scanShard(shard)
 			}
 		}
-		m.claims.advanceInventoryEpoch(time.Time{})
-		if inventory := m.claims.getInventory(); inventory.Epoch != m.epoch || inventory.Shards.Len() != 1<<modelShardBits || len(inventory.Missing)+m.claims.missingCount != 0 {
+		if inventory := m.claims.getInventory(); inventory.Epoch != m.epoch || inventory.Shards.Len() != 1<<modelShardBits || len(inventory.Missing)+len(inventory.Gaps)+m.claims.trackedCount != 0 {
 			t.Fatalf("inventory=%+v with every object stored, expected everything through epoch=%d", inventory, m.epoch)
+		}
+	})
+}
+
+// Each shard lacks any number of objects from one range of epochs. The listed IDs cannot express that.
+func TestInventoryCoversExactlyTheStoredObjectsAroundLostEpochs(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const epochCount = 6
+		m := &claimsModel{claims: newClaims(modelShardBits), epoch: epochCount}
+		m.claims.epoch = epochCount
+		for shard := range uint32(1 << modelShardBits) {
+			first := rapid.Uint64Range(1, epochCount+1).Draw(t, "firstLostEpoch")
+			lost := attestation.EpochRange{First: first, Last: first + rapid.Uint64Range(0, epochCount).Draw(t, "length")}
+			for index := range epochCount * rapid.SampledFrom([]int{1, 30, 600}).Draw(t, "countPerEpoch") {
+				addedEpoch := uint64(1 + index%epochCount)
+				id := content.ID{byte(shard << (8 - modelShardBits)), byte(index), byte(index >> 8)}
+				m.objects = append(m.objects, &modelObject{id, addedEpoch, !lost.Contains(addedEpoch)})
+			}
+			m.claims.claimShard(shard, m.scanShard(shard))
+		}
+		inventory := m.claims.getInventory()
+		for _, object := range m.objects {
+			if isCovered := inventory.Covers(object.id, object.addedEpoch, modelShardBits); isCovered != object.isStored {
+				t.Fatalf("isCovered=%t for %+v", isCovered, *object)
+			}
 		}
 	})
 }

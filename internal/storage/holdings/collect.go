@@ -33,7 +33,6 @@ func (s *Service) runCollector(ctx context.Context) {
 		s.logFailure("list quarantined objects", s.findQuarantined())
 		s.checkAccess()
 		s.store.ShrinkCache()
-		s.updateClaims(func(*claims) {}) // A shard may have held the epoch back for too long.
 		s.updateFull()
 		select {
 		case <-ctx.Done():
@@ -106,11 +105,11 @@ func (s *Service) afterRemoval(removed []content.ID, err error) error {
 	s.metrics.deletedObjects.Add(float64(len(removed)))
 	for _, id := range removed {
 		s.withLock(func() { delete(s.quarantinedIDs, id) })
-		_, retractErr := s.retractObject(id)
+		_, retractErr := s.inventory.retractObject(id)
 		err = errors.Join(err, retractErr)
 	}
 	if len(removed) > 0 {
-		s.withLock(func() { s.claims.isUnsaved = true })
+		s.withLock(func() { s.inventory.claims.isUnsaved = true })
 	}
 	return err
 }

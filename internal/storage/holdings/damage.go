@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
@@ -18,7 +17,7 @@ var ErrNotHeld = errors.New("object is not held")
 // error wraps [objectstore.ErrNotFound] if the object is absent, or is an adopted file that must not be served.
 func (s *Service) Open(object content.Object) (*objectstore.Reader, error) {
 	reader, err := s.store.Open(object)
-	if objectstore.IsLost(err) && s.hasFlags(s.getShard(object.ID), isClaimed) {
+	if objectstore.IsLost(err) && s.inventory.hasFlags(s.getShard(object.ID), isClaimed) {
 		// Any reader can name an unknown ID, which must not take the slot of a real report.
 		if _, isKnown, _ := s.config.Ledger.LookupID(object.ID); isKnown {
 			s.ReportDamage(object.ID)
@@ -117,44 +116,12 @@ func (s *Service) recordLoss(id content.ID, cause error) error {
 		s.metrics.damagedObjects.Inc()
 		s.logger.Warn("damaged object was quarantined", "id", id, "error", cause)
 	}
-	wasCovered, err := s.retractObject(id)
+	wasCovered, err := s.inventory.retractObject(id)
 	if wasCovered {
 		s.logger.Warn("claimed object is lost and will be fetched again", "id", id, "error", cause)
 		s.requestClaimScan()
 	}
 	return err
-}
-
-// retractObject lists id as missing if it is live and absent.
-func (s *Service) retractObject(id content.ID) (wasCovered bool, err error) {
-	record, isKnown, err := s.config.Ledger.LookupID(id)
-	if err != nil {
-		return false, fmt.Errorf("retract object %s: %w", id, err)
-	}
-	if !isKnown || !record.IsLive() {
-		return false, nil
-	}
-	object := missingObject{addedEpoch: record.AddedEpoch, since: time.Now()}
-	// A repair may have stored the object since the caller looked, or may do so meanwhile.
-	for isRecorded := false; !isRecorded; {
-		var storeCount uint64
-		s.withLock(func() { storeCount = s.storeCount })
-		if isPresent, err := s.store.Has(record.Object); isPresent || err != nil {
-			return false, err
-		}
-		s.updateClaims(func(c *claims) {
-			isRecorded = s.storeCount == storeCount
-			if !isRecorded {
-				return
-			}
-			wasCovered = c.addMissing(id, object)
-			if s.duringScan != nil {
-				s.duringScan[id] = &object
-			}
-		})
-	}
-	s.announce()
-	return wasCovered, nil
 }
 
 // findQuarantined sets quarantinedIDs. The claims forget the losses of a retracted shard, and no repair assigns it to a full or draining server.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
@@ -70,16 +71,16 @@ func TestDamagedTreeIsRebuiltWithoutARetraction(t *testing.T) {
 }
 
 func TestOneLossRevealsTheOthers(t *testing.T) {
-	for _, lostCount := range []int{10, 120} { // The second exceeds the list of missing IDs.
+	for _, lostCount := range []int{10, 120, 300} { // The last exceeds the list of missing IDs.
 		h := newHarness(t)
 		disk := h.useMemoryDisk(objectstoretest.NewDisk())
-		objects := h.start().publish(200, 10)
+		objects := h.start().publish(400, 10)
 		for _, object := range objects[:lostCount] {
 			requireError(t, disk.Remove(h.formatPath("objects", object)), nil)
 		}
 		requireEqual(t, "stored", h.isStored(objects[0]), false) // A reader's request is enough.
 		h.waitForCoverage(false, objects[:lostCount]...)
-		requireEqual(t, "list is bounded", len(h.Inventory().Missing) <= 64, true)
+		requireEqual(t, "list is bounded", len(h.Inventory().Missing) <= attestation.MaxMissingCount, true)
 		requireEqual(t, "fetched", len(h.repair(objects...)), lostCount)
 	}
 }

@@ -10,26 +10,26 @@ import (
 // RetractSurplus stops claiming an unassigned shard, ahead of [Service.DeleteRetracted]. It refuses
 // one that had a recent upload, or that may have links, which take no space.
 func (s *Service) RetractSurplus(shard uint32) (isRetracted bool) {
-	s.updateClaims(func(c *claims) {
+	s.inventory.update(func(c *claims) {
 		isRetracted = s.isDisplaceableLocked(shard) && !c.has(shard, hasLinks)
 		if isRetracted {
 			c.retractShard(shard)
 		}
 	})
-	s.announce()
+	s.inventory.announce()
 	return isRetracted
 }
 
 // IsRetractable reports whether [Service.RetractSurplus] accepts shard once it is unassigned.
 func (s *Service) IsRetractable(shard uint32) (isRetractable bool) {
 	s.withLock(func() {
-		isRetractable = s.claims.shards[shard]&(isOccupied|hasLinks) == isOccupied && !s.hasRecentUploadLocked(shard)
+		isRetractable = s.inventory.claims.shards[shard]&(isOccupied|hasLinks) == isOccupied && !s.hasRecentUploadLocked(shard)
 	})
 	return isRetractable
 }
 
 func (s *Service) isDisplaceableLocked(shard uint32) bool {
-	return s.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied && !s.hasRecentUploadLocked(shard)
+	return s.inventory.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied && !s.hasRecentUploadLocked(shard)
 }
 
 func (s *Service) hasRecentUploadLocked(shard uint32) bool {
@@ -53,13 +53,13 @@ func (s *Service) DeleteRetracted(shard uint32, isStillSafe func(content.ID) boo
 		return false, err
 	}
 	isUnused := func() (result bool) {
-		s.withLock(func() { result = s.isDisplaceableLocked(shard) && !s.claims.has(shard, isClaimed) })
+		s.withLock(func() { result = s.isDisplaceableLocked(shard) && !s.inventory.claims.has(shard, isClaimed) })
 		return result
 	}
 	removed, err := s.removeSurplus(ids, func(id content.ID) bool { return isUnused() && !s.store.IsAdopted(id) && isStillSafe(id) })
 	isEmpty = err == nil && len(removed) == len(ids)
 	s.withLock(func() {
-		if isEmpty && !s.claims.has(shard, isAssigned|isClaimed) {
+		if isEmpty && !s.inventory.claims.has(shard, isAssigned|isClaimed) {
 			s.forgetShardLocked(shard)
 		}
 	})

@@ -21,6 +21,9 @@ func (s *Service) IsDraining() (isDraining bool) {
 // that it is draining, so that others repair its shards. It deletes nothing and keeps its claims,
 // so cancelling costs nothing. After an error the setting is in effect but may not survive a restart.
 func (s *Service) SetDraining(isDraining bool) error {
+	if members := s.config.Ledger.Current().Members; isDraining && !members.HasFormat(4) {
+		return errors.New("a drain needs archive format 4, in which every holder attests its blocks and its budget; the admins must run `mirrormesh admin upgrade` first")
+	}
 	s.drainMutex.Lock()
 	defer s.drainMutex.Unlock()
 	s.withLock(func() {
@@ -28,9 +31,9 @@ func (s *Service) SetDraining(isDraining bool) error {
 			s.drainReceipts.isPending = true
 		}
 		s.isDraining = isDraining
-		s.claims.markChanged()
+		s.inventory.claims.markChanged()
 	})
-	s.announce()
+	s.inventory.announce()
 	if err := errors.Join(s.saveDrainRecord(), s.saveState()); err != nil {
 		return fmt.Errorf("draining=%t is in effect, but may not survive a restart; make the disk writable and repeat the command: %w", isDraining, err)
 	}
@@ -79,10 +82,11 @@ type DrainStatus struct {
 	IsReceiptRequired bool `json:"receipt_required,omitempty"`
 	// IsCatchingUp means that nothing was counted, because the ledger may not know the stored objects yet.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
-	// AreLinksUnknown means that the archive is at format 1, in which other holders cannot report adopted links.
-	AreLinksUnknown bool `json:"links_unknown,omitempty"`
-	// AreRefusalsUnknown means that the archive is below format 3, so other holders may run a release that reports no blocks or caps.
-	AreRefusalsUnknown bool `json:"refusals_unknown,omitempty"`
+	// AbsentServerCount unverified servers keep their rank, so the drain may wait for their copies, for up to AbsenceSeconds more.
+	AbsentServerCount int   `json:"absent_server_count,omitempty"`
+	AbsenceSeconds    int64 `json:"absence_seconds,omitempty"`
+	// CappedServerCount servers have a monthly budget below the bytes that they share with this one, so they count as no own copies.
+	CappedServerCount int `json:"capped_server_count,omitempty"`
 	// admissionCount is that of drainReceipts before the measurement.
 	admissionCount uint64
 }
@@ -97,7 +101,7 @@ func (d DrainStatus) IsSafeToStop() bool {
 // It reads the directories, since the isOccupied flags are lost with the state file.
 func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
 	state := s.config.Ledger.Current()
-	status := DrainStatus{IsDraining: s.IsDraining(), AreLinksUnknown: !state.Members.HasFormat(2), AreRefusalsUnknown: !state.Members.HasFormat(3)}
+	status := DrainStatus{IsDraining: s.IsDraining()}
 	s.withLock(func() { status.admissionCount = s.drainReceipts.admissionCount })
 	uncertified, err := s.pins.findUncertified(state.Header.Epoch)
 	hasDamagedPin := objectstore.IsLost(err) // It could name any own copy.

@@ -66,7 +66,7 @@ func TestDrainDoesNotFinishByAMeasurementThatPrecedesAReceipt(t *testing.T) {
 	h.requireUploadStatus(true, http.StatusOK)
 }
 
-// An earlier release may have reported the drain as safe.
+// The drain may have been reported as safe.
 func TestDrainWithoutARecordSignsNoReceipt(t *testing.T) {
 	h := newDrainingHarness(t)
 	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "drain.state")), nil)

@@ -2,8 +2,8 @@ package holdings
 
 import "github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 
-// drainRecordName holds two bytes, each 0 or 1. The first is drainReceipts.isPending, which is no part of the state file:
-// earlier releases refuse that if it has an unknown field. The second repeats the state file's drain flag, and may be absent.
+// drainRecordName holds two bytes, each 0 or 1. The first is drainReceipts.isPending. The second, which may be
+// absent, repeats the state file's drain flag, so that the loss of one file cancels no drain.
 const drainRecordName = "drain.state"
 
 // saveDrainRecord makes the record current and durable. The caller holds s.drainMutex, or is [New].
@@ -21,7 +21,7 @@ func (s *Service) saveDrainRecord() error {
 }
 
 // loadDrainRecord takes a drain without an intact record for one that was reported as safe. If hasState,
-// the state file's drain flag prevails, since earlier releases write only that one.
+// the state file's drain flag prevails.
 func (s *Service) loadDrainRecord(hasState bool) error {
 	data, err := s.store.LoadRecord(drainRecordName)
 	if err != nil && !objectstore.IsLost(err) {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
@@ -119,7 +121,8 @@ func TestDrainWaitsForRestorableVersions(t *testing.T) {
 	h.config.ArchiveID, h.config.Ledger = h.archive.ID, h.ledger
 	replaced := h.start().publish(1, 100)[0]
 	h.ledger.Publish(map[string][]byte{replaced.ID.String(): {1}})
-	h.ledger.Advance() // The receipt expires.
+	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 4, LastValidEpoch: changesettest.NeverExpires}}
+	h.ledger.Advance(changeset.Change{Membership: new(upgrade.Endorse(h.archive.ID, h.archive.AdminKey))}) // The receipt expires.
 	requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), false)
 	h.ledger.Retire("test", replaced.ID.String())
 	requireEqual(t, "isSafe after the retirement", h.measureReplicatedDrain().IsSafeToStop(), true)
@@ -164,18 +167,6 @@ func TestDrainCountsRetiredObjectsUntilTheyArePurged(t *testing.T) {
 	requireEqual(t, "objectCount, retiredCount and neededCount", [3]int64{status.ObjectCount, status.RetiredCount, status.NeededCount}, [3]int64{1, 1, 0})
 }
 
-func TestDrainReportsWhichFlagsOtherHoldersMayOmit(t *testing.T) {
-	for format, expected := range map[int][2]bool{1: {true, true}, 2: {false, true}, 3: {false, false}} {
-		h := newHarness(t)
-		h.archive = membershiptest.NewCustom(1, 1, h.config.Policy, func(founding *membership.Founding) { founding.Format = format })
-		h.ledger = ledgertest.Open(t, h.archive)
-		h.config.ArchiveID, h.config.Ledger = h.archive.ID, h.ledger
-		h.open()
-		status := h.measureReplicatedDrain()
-		requireEqual(t, "areLinksUnknown and areRefusalsUnknown", [2]bool{status.AreLinksUnknown, status.AreRefusalsUnknown}, expected)
-	}
-}
-
 func TestDrainTakesADamagedPinForOneOfEveryObjectThatIsNotLive(t *testing.T) {
 	h := newHarness(t)
 	h.open()
@@ -186,4 +177,19 @@ func TestDrainTakesADamagedPinForOneOfEveryObjectThatIsNotLive(t *testing.T) {
 	requireEqual(t, "uncertifiedCount", h.measureReplicatedDrain().UncertifiedCount, 1)
 	h.certify(objects[1])
 	requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), true)
+}
+
+// Below format 4 the other holders may run a release that attests no block and no budget.
+func TestDrainReliesOnBlockersOfAnEarlierRelease(t *testing.T) {
+	for format := 1; format <= 4; format++ {
+		h := newHarness(t)
+		h.archive = membershiptest.NewCustom(1, 1, h.config.Policy, func(founding *membership.Founding) { founding.Format = format })
+		h.ledger = ledgertest.Open(t, h.archive)
+		h.config.ArchiveID, h.config.Ledger = h.archive.ID, h.ledger
+		h.open()
+		err := h.SetDraining(true)
+		requireEqual(t, "namesTheUpgrade", err != nil && strings.Contains(err.Error(), "admin upgrade"), format < 4)
+		requireEqual(t, "isDraining", h.IsDraining(), format == 4)
+		requireError(t, h.SetDraining(false), nil)
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -46,6 +47,26 @@ func TestStateOfAbandonedHistoryCoversNoAbsentFile(t *testing.T) {
 	}
 }
 
+// The lost history retired a file, which the server then deleted. It returns with a ledger of the next generation.
+func TestStateOfAnEarlierGenerationCoversNoAbsentFile(t *testing.T) {
+	h := newHarness(t).start()
+	kept := h.publish(100, 100)
+	retired, recovered := h.newObjects(1, 100)[0], h.ledger
+	h.stop()
+	h.certify(retired)
+	h.ledger = recovered.Fork()
+	h.config.Ledger = h.ledger
+	h.ledger.Retire("test", retired.ID.String())
+	h.start().publish(1, 100)
+	h.stop()
+	h.ledger, h.config.Ledger = recovered, recovered
+	h.startGeneration()
+	h.open()
+	requireEqual(t, "covered absent files", h.countCovered(retired), 0)
+	h.start().waitForCoverage(true, kept...)
+	requireEqual(t, "covered absent files", h.countCovered(retired), 0)
+}
+
 func TestStateAheadOfCaughtUpLedgerScrubsAndRepairs(t *testing.T) {
 	h := newHarness(t).start()
 	common := h.publish(100, 100)
@@ -79,9 +100,7 @@ func TestRestartRepeatsUnfinishedScanOfChangedDirectories(t *testing.T) {
 
 // startGeneration moves the ledger past every epoch of a lost history, as a recovery does.
 func (h *harness) startGeneration() {
-	for range 6 * h.config.Policy.ValidEpochCount {
-		h.ledger.Advance()
-	}
+	h.ledger.Recover(certificate.Record{Generation: 1})
 }
 
 // purgeAfterLostHistory runs upload in epochs that a restore then loses. It publishes object and

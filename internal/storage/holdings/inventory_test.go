@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -38,8 +37,8 @@ func TestOnlyCompleteAssignedShardsAreClaimed(t *testing.T) {
 }
 
 func TestUnfetchedAdditionsAreNeverCovered(t *testing.T) {
-	// A few are listed, more hold the epoch back, and many are tracked by shard.
-	for _, count := range []int{3, 100, 1200} {
+	// A few are listed, more make gaps, and many are tracked by their epochs alone.
+	for _, count := range []int{3, 100, 1200, 2500} {
 		h := newHarness(t)
 		h.useMemoryDisk(objectstoretest.NewDisk())
 		old := h.start().publish(150, 10)
@@ -50,9 +49,7 @@ func TestUnfetchedAdditionsAreNeverCovered(t *testing.T) {
 		later := h.newObjects(2, 10)
 		h.upload(later...)
 		h.certify(later...)
-		if count == 3 {
-			h.waitForCoverage(true, later...)
-		}
+		h.waitForCoverage(true, later...)
 		// Fetch all but one object of each shard: the claim must stay true at every step.
 		for _, shard := range h.IncompleteShards() {
 			missing, err := h.MissingObjects(shard, count)
@@ -90,14 +87,34 @@ func TestObjectStoredDuringAScanIsNotRetracted(t *testing.T) {
 	requireEqual(t, "retraction", (<-changes).Retraction, false)
 }
 
-func TestShardsThatHoldTheEpochBackAreEventuallyRetracted(t *testing.T) {
-	h := newHarness(t, func(policy *membership.Policy) { policy.ShardBits, policy.UnavailableDelay = 1, 50*time.Millisecond })
+func TestUnobtainableFilesCostNoOtherClaim(t *testing.T) {
+	h := newHarness(t, func(policy *membership.Policy) { policy.ShardBits = 1 })
 	h.useMemoryDisk(objectstoretest.NewDisk())
-	h.start().publish(20, 10)
-	unobtainable := slices.DeleteFunc(h.newObjects(100, 10), func(object content.Object) bool { return h.getShard(object) == 1 })
+	older := h.start().publish(20, 10)
+	unobtainable := slices.DeleteFunc(h.newObjects(4*attestation.MaxMissingCount, 10), func(object content.Object) bool { return h.getShard(object) == 1 })
 	h.certify(unobtainable...)
-	waitUntil(t, "the epoch advances", func() bool { return h.Inventory().Epoch == 2 })
-	requireEqual(t, "claimed shards", h.Inventory().Shards.Equal(attestation.NewShardSet(1)), true)
+	newer := h.publish(20, 10)
+	for range 2 {
+		requireEqual(t, "covered stored objects", h.countCovered(slices.Concat(older, newer)...), len(older)+len(newer))
+		requireEqual(t, "covered absent objects", h.countCovered(unobtainable...), 0)
+		h.open()
+	}
+}
+
+// The server lacks more new files of its claimed shards than an inventory lists, and completes another shard.
+func TestLaggingInventoryHidesARepairedCopy(t *testing.T) {
+	h := newHarness(t).start()
+	h.publish(100, 100)
+	added := h.newObjects(2*attestation.MaxMissingCount, 100)
+	h.certify(added...)
+	shard := h.getShard(added[0])
+	waitUntil(t, "the shard is repaired", func() bool {
+		missing, err := h.MissingObjects(shard, len(added))
+		requireError(t, errors.Join(err, h.Store(t.Context(), slices.Values(missing), h.openContents)), nil)
+		return len(missing) == 0 && h.isStored(added[0])
+	})
+	h.waitForCoverage(true, added[0])
+	requireEqual(t, "covered absent objects", h.countCovered(slices.DeleteFunc(added, h.isStored)...), 0)
 }
 
 func TestRetiredObjectStopsBeingMissing(t *testing.T) {

@@ -27,9 +27,9 @@ func (s *Service) recordLink(id content.ID) {
 	s.withLock(func() {
 		shard := s.getShard(id)
 		s.recordStored(id)
-		s.claims.setAttestedFlag(shard, hasLinks, true)
-		if s.claims.has(shard, isClaimed) {
-			s.claims.shards[shard] |= needsScan
+		s.inventory.claims.setAttestedFlag(shard, hasLinks, true)
+		if s.inventory.claims.has(shard, isClaimed) {
+			s.inventory.claims.shards[shard] |= needsScan
 		}
 	})
 }
@@ -69,7 +69,7 @@ func (s *Service) getOwnCopyBytes(isUrgent bool) int64 {
 func (s *Service) reviewDeclinedCopies() {
 	var declined map[uint32]declinedCopy
 	var urgent attestation.ShardSet
-	s.withLock(func() { declined, urgent = maps.Clone(s.claims.declinedCopies), s.urgentOwnCopyShards })
+	s.withLock(func() { declined, urgent = maps.Clone(s.inventory.claims.declinedCopies), s.urgentOwnCopyShards })
 	if len(declined) == 0 {
 		return
 	}
@@ -78,8 +78,8 @@ func (s *Service) reviewDeclinedCopies() {
 		fits := entry.requiredBytes <= routineBytes || (urgent.Contains(shard) && entry.requiredBytes <= urgentBytes)
 		if fits || s.config.Ledger.ShardSummary(shard).ByteCount < entry.shardBytes {
 			s.withLock(func() {
-				delete(s.claims.declinedCopies, shard)
-				s.claims.shardFlags = nil
+				delete(s.inventory.claims.declinedCopies, shard)
+				s.inventory.claims.shardFlags = nil
 			})
 		}
 	}
@@ -99,7 +99,7 @@ func (s *Service) declineCopies(shard uint32, objects []content.Object) bool {
 		return false
 	}
 	s.logger.Warn("too little space to copy adopted files, which stay links", "shard", shard, "required_bytes", entry.requiredBytes, "usable_bytes", max(0, usableBytes))
-	s.withLock(func() { s.claims.declinedCopies[shard], s.claims.shardFlags = entry, nil })
+	s.withLock(func() { s.inventory.claims.declinedCopies[shard], s.inventory.claims.shardFlags = entry, nil })
 	return true
 }
 
@@ -117,7 +117,7 @@ func (s *Service) replaceLinks(ctx context.Context) (firstErr error) {
 		}
 	}
 	reservedBytes := s.estimateUncopiedBytes()
-	for _, shard := range s.listShards(hasLinks) {
+	for _, shard := range s.inventory.listShards(hasLinks) {
 		if attempted[shard] || !s.isCopyPending(shard) || ctx.Err() != nil {
 			continue
 		}
@@ -133,8 +133,8 @@ func (s *Service) replaceLinks(ctx context.Context) (firstErr error) {
 // isCopyPending reports whether shard has links that are to be replaced, and whose copies were not declined.
 func (s *Service) isCopyPending(shard uint32) (isPending bool) {
 	s.withLock(func() {
-		_, isDeclined := s.claims.declinedCopies[shard]
-		isPending = s.claims.has(shard, hasLinks) && s.ownCopyShards.Contains(shard) && !isDeclined
+		_, isDeclined := s.inventory.claims.declinedCopies[shard]
+		isPending = s.inventory.claims.has(shard, hasLinks) && s.ownCopyShards.Contains(shard) && !isDeclined
 	})
 	return isPending
 }
@@ -178,8 +178,8 @@ func (s *Service) replaceShardLinks(ctx context.Context, shard uint32) error {
 			}
 		}
 	}
-	_, _, scanErr := s.scanShard(shard, 0)
-	s.announce()
+	_, _, scanErr := s.inventory.scanShard(shard, 0)
+	s.inventory.announce()
 	return errors.Join(err, scanErr)
 }
 

@@ -19,7 +19,7 @@ func TestUnassignedShardIsClaimedAgainOnceItsLostFilesReturn(t *testing.T) {
 	for name, restarts := range map[string]bool{"scrub": false, "restart": true} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t).start()
-			objects := h.publish(150, 100)
+			objects := h.publish(2*attestation.MaxMissingCount, 100)
 			h.SetAssignedShards(attestation.ShardSet{})
 			directory, moved := filepath.Join(h.config.DataDirectory, "objects"), filepath.Join(t.TempDir(), "objects")
 			requireError(t, errors.Join(os.Rename(directory, moved), h.Scrub(t.Context())), nil)
@@ -41,9 +41,9 @@ func TestUnassignedShardIsClaimedAgainOnceItsLostFilesReturn(t *testing.T) {
 	}
 }
 
-// returnAfterGrowth removes 150 stored objects of unassigned shards, certifies addedCount others, and restores the former.
+// returnAfterGrowth removes more stored objects of unassigned shards than an inventory lists, certifies addedCount others, and restores the former.
 func (h *harness) returnAfterGrowth(addedCount int) []content.Object {
-	objects := h.publish(150, 100)
+	objects := h.publish(2*attestation.MaxMissingCount, 100)
 	h.SetAssignedShards(attestation.ShardSet{})
 	directory, moved := filepath.Join(h.config.DataDirectory, "objects"), filepath.Join(h.t.TempDir(), "objects")
 	requireError(h.t, errors.Join(os.Rename(directory, moved), h.Scrub(h.t.Context())), nil)
@@ -57,6 +57,12 @@ func (h *harness) returnAfterGrowth(addedCount int) []content.Object {
 func TestReturnedShardIsClaimedAlthoughItHasGainedFiles(t *testing.T) {
 	h := newHarness(t).start()
 	h.waitForCoverage(true, h.returnAfterGrowth(48)...)
+}
+
+// The shards gain more files than an inventory can list while their stored files are absent.
+func TestReturnedShardsWithManyNewFilesStayUnclaimed(t *testing.T) {
+	h := newHarness(t).start()
+	h.waitForCoverage(true, h.returnAfterGrowth(4*attestation.MaxMissingCount)...)
 }
 
 // flakyFileSystem fails the first Open of the state file.

@@ -25,7 +25,7 @@ const (
 // that is no longer assigned stays claimed, and keeps needing its new objects, until
 // [Service.SetReleasableShards] names it: it may be the only complete copy.
 func (s *Service) SetAssignedShards(assigned attestation.ShardSet) {
-	s.updateClaims(func(c *claims) {
+	s.inventory.update(func(c *claims) {
 		for shard := range uint32(len(c.shards)) {
 			c.assign(shard, assigned.Contains(shard))
 		}
@@ -36,7 +36,7 @@ func (s *Service) SetAssignedShards(assigned attestation.ShardSet) {
 			}
 		}
 	})
-	s.scanTrigger.fire()
+	s.inventory.scanTrigger.fire()
 }
 
 // IncompleteShards returns, in ascending order, the assigned or claimed shards that are known to
@@ -45,7 +45,7 @@ func (s *Service) IncompleteShards() (shards []uint32) {
 	if s.isAdopting.Load() {
 		return nil
 	}
-	s.withLock(func() { shards = s.claims.listShards(s.claims.lacksObjects) })
+	s.withLock(func() { shards = s.inventory.claims.listShards(s.inventory.claims.lacksObjects) })
 	return shards
 }
 
@@ -55,8 +55,8 @@ func (s *Service) MissingObjects(shard uint32, limit int) ([]content.Object, err
 	if int(shard) >= s.config.Policy.ShardCount() {
 		return nil, fmt.Errorf("list missing objects: shard=%d must be less than %d", shard, s.config.Policy.ShardCount())
 	}
-	objects, wasCovered, err := s.scanShard(shard, limit)
-	s.announce()
+	objects, wasCovered, err := s.inventory.scanShard(shard, limit)
+	s.inventory.announce()
 	if wasCovered {
 		s.requestClaimScan()
 	}
@@ -65,14 +65,14 @@ func (s *Service) MissingObjects(shard uint32, limit int) ([]content.Object, err
 
 // HasSkippedObjects reports whether the last [Service.MissingObjects] of shard left out an object for its size.
 func (s *Service) HasSkippedObjects(shard uint32) (hasSkipped bool) {
-	s.withLock(func() { hasSkipped = s.claims.skipped[shard] })
+	s.withLock(func() { hasSkipped = s.inventory.claims.skipped[shard] })
 	return hasSkipped
 }
 
 // MeasureMissing returns the space of the objects that scans have found missing in a claimed shard. It does no I/O.
 func (s *Service) MeasureMissing(shard uint32) (byteCount int64) {
 	s.withLock(func() {
-		for _, object := range s.claims.missing[shard] {
+		for _, object := range cmp.Or(s.inventory.claims.shortfalls[shard], &shortfall{}).objects {
 			byteCount += object.byteCount
 		}
 	})
@@ -87,8 +87,8 @@ func (s *Service) ListLostObjects() (ids []content.ID) {
 	}
 	s.withLock(func() {
 		ids = slices.Collect(maps.Keys(s.quarantinedIDs))
-		for _, objects := range s.claims.missing {
-			for id, object := range objects {
+		for _, lacked := range s.inventory.claims.shortfalls {
+			for id, object := range lacked.objects {
 				if object.isLost {
 					ids = append(ids, id)
 				}
@@ -151,9 +151,15 @@ func (s *Service) repairInPlace(object content.Object, source io.Reader) error {
 		return err
 	}
 	s.metrics.storedObjects.Inc()
-	s.updateClaims(func(*claims) { s.recordStored(object.ID) })
-	s.scanTrigger.fire()
+	s.inventory.update(func(*claims) { s.recordStored(object.ID) })
+	s.inventory.scanTrigger.fire()
 	return nil
+}
+
+// recordStored enters an object that was just renamed to its final name. The caller holds the mutex.
+func (s *Service) recordStored(id content.ID) {
+	s.inventory.recordStored(id)
+	delete(s.quarantinedIDs, id)
 }
 
 // writer commits objects in bounded batches and enters them in the claims.
@@ -210,13 +216,13 @@ func (w *writer) commit() error {
 	}
 	s.metrics.storedObjects.Add(float64(len(ids)))
 	s.metrics.storedBytes.Add(float64(byteCount))
-	s.updateClaims(func(*claims) {
+	s.inventory.update(func(*claims) {
 		for _, id := range ids {
 			s.recordStored(id)
 		}
 	})
 	_ = s.store.RefreshSpace() // The last value stays in effect.
 	s.logFailure("evict surplus copies", s.restoreSpareSpace())
-	s.scanTrigger.fire()
+	s.inventory.scanTrigger.fire()
 	return nil
 }

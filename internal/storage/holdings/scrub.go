@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -41,7 +40,7 @@ type ScrubStatus struct {
 	ByteCount   int64   `json:"byte_count"`
 	// DamagedCount is the number of files that this scrub quarantined.
 	DamagedCount int64 `json:"damaged_count"`
-	// MissingCount is the number of live objects that were absent before that, in shards that are claimed, assigned or retracted for a loss.
+	// MissingCount is the number of live objects that were absent before that, in shards that are claimed or assigned.
 	MissingCount int64 `json:"missing_count"`
 }
 
@@ -80,7 +79,6 @@ func (s *Service) ScrubAndReport(ctx context.Context) (status ScrubStatus, err e
 // scrubObjects runs one scrub. The caller holds scrubSlot.
 func (s *Service) scrubObjects(ctx context.Context) error {
 	s.withLock(func() { s.scrubStatus = ScrubStatus{} })
-	s.requestReclaimScan()
 	if err := s.countMissingObjects(ctx); err != nil {
 		return fmt.Errorf("scrub: %w", err)
 	}
@@ -111,25 +109,12 @@ func (s *Service) scrubObjects(ctx context.Context) error {
 
 // countMissingObjects scans the claimed and assigned shards, and sets ScrubStatus.MissingCount. A file of the wrong size counts as damaged instead.
 func (s *Service) countMissingObjects(ctx context.Context) error {
-	if err := s.scanShards(ctx, isClaimed|isAssigned); err != nil {
+	if err := s.inventory.scanShards(ctx, isClaimed|isAssigned); err != nil {
 		return err
 	}
-	// A full server is no longer assigned a shard that it has retracted for a loss, nor that shard's later files.
-	maxCounts := map[uint32]int64{}
-	s.withLock(func() {
-		for shard, lostCount := range s.claims.lostCounts {
-			if s.claims.has(shard, isOccupied) {
-				maxCounts[shard] = lostCount
-			}
-		}
-	})
 	for _, shard := range s.IncompleteShards() {
-		maxCounts[shard] = math.MaxInt64
-	}
-	for shard, remainingCount := range maxCounts {
 		err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
-			if !isPresent && remainingCount > 0 && s.store.IsAbsent(record.Object.ID) {
-				remainingCount--
+			if !isPresent && s.store.IsAbsent(record.Object.ID) {
 				s.withLock(func() { s.scrubStatus.MissingCount++ })
 			}
 		})
@@ -163,7 +148,7 @@ func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDa
 	for _, id := range ids {
 		err := s.checkObject(id, onRead)
 		if err == nil {
-			s.withLock(func() { s.claims.markOccupied(s.getShard(id)) })
+			s.withLock(func() { s.inventory.claims.markOccupied(s.getShard(id)) })
 		} else if !objectstore.IsLost(err) {
 			firstErr = cmp.Or(firstErr, err)
 		}
@@ -179,8 +164,8 @@ func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDa
 			if s.isLink(id) {
 				s.recordLink(id)
 			}
-			s.updateClaims(func(*claims) { s.recordStored(id) })
-			s.scanTrigger.fire()
+			s.inventory.update(func(*claims) { s.recordStored(id) })
+			s.inventory.scanTrigger.fire()
 		}
 	}
 	return cmp.Or(firstErr, s.store.Recount(prefix))
@@ -211,7 +196,6 @@ func (s *Service) runScrubber(ctx context.Context) {
 		if position.Prefix == 0 {
 			position.StartUnix = time.Now().Unix()
 			s.requestClaimScan()
-			s.requestReclaimScan()
 		}
 		err := s.scrubPrefix(byte(position.Prefix), throttle, func(bool) error { return throttle(seekCostBytes) })
 		// A prefix that fails is left for the next pass, so that it does not block the others.
@@ -222,7 +206,7 @@ func (s *Service) runScrubber(ctx context.Context) {
 		if position.Prefix == objectstore.PrefixCount {
 			position = scrubPosition{StartUnix: time.Unix(position.StartUnix+1, 0).Add(s.getScrubInterval()).Unix()}
 		}
-		s.withLock(func() { s.scrubPosition, s.claims.isUnsaved = position, true })
-		s.announce()
+		s.withLock(func() { s.scrubPosition, s.inventory.claims.isUnsaved = position, true })
+		s.inventory.announce()
 	}
 }

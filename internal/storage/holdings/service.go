@@ -81,14 +81,13 @@ type Config struct {
 // Service is a server's storage. Its methods are safe for concurrent use.
 type Service struct {
 	*environment
+	inventory *inventoryKeeper
 	pins      pinKeeper
 	collector *collector
 	metrics   metrics
 	// savedRetractionTimes is the content of surplusRecordName. Only the background eviction uses it.
 	savedRetractionTimes map[uint32]int64
 
-	// scanMutex serializes the scans that compare the ledger with the store.
-	scanMutex   sync.Mutex
 	proofChecks singleflight.Group
 	// saveMutex serializes writes of the state file.
 	saveMutex sync.Mutex
@@ -97,29 +96,20 @@ type Service struct {
 	// drainMutex serializes the start, the cancellation and the end of a drain.
 	drainMutex sync.Mutex
 
-	// mutex guards the fields below and is never held during I/O, so a stalled disk does not
-	// block [Service.Inventory].
-	mutex  sync.Mutex
-	claims *claims
-	// duringScan collects the objects that are lost, or stored (nil), while a shard is scanned.
-	// They override what the scan saw. It is nil between scans.
-	duringScan map[content.ID]*missingObject
+	// inventory.mutex guards the fields below, since most decisions about them depend on the claims.
 	// claimScanRequestCount counts the requests for scanClaimedObjects that no finished scan has followed.
 	claimScanRequestCount int
-	// storeCount counts the calls of recordStored.
-	storeCount        uint64
-	subscribers       []chan Change
-	suspects          map[content.ID]bool
-	scrubPosition     scrubPosition
-	scrubStatus       ScrubStatus
-	adoptStatus       AdoptStatus
-	adoptResult       AdoptResult
-	allocationFailure allocationFailure
-	isDraining        bool
-	drainReceipts     drainReceipts
-	needsRecount      bool
-	needsRecovery     bool // It lasts from a start without saved counters until checkAtStart has finished.
-	ownCopyShards     attestation.ShardSet
+	suspects              map[content.ID]bool
+	scrubPosition         scrubPosition
+	scrubStatus           ScrubStatus
+	adoptStatus           AdoptStatus
+	adoptResult           AdoptResult
+	allocationFailure     allocationFailure
+	isDraining            bool
+	drainReceipts         drainReceipts
+	needsRecount          bool
+	needsRecovery         bool // It lasts from a start without saved counters until checkAtStart has finished.
+	ownCopyShards         attestation.ShardSet
 	// urgentOwnCopyShards is a subset of ownCopyShards.
 	urgentOwnCopyShards attestation.ShardSet
 	// firstCopyShards and uncopiedShards are the arguments of SetFirstCopyShards.
@@ -151,7 +141,7 @@ type Service struct {
 	suspended      suspendedObjects
 	receipted      receiptedLists
 
-	scanTrigger, damageTrigger, claimScanTrigger, adoptTrigger, saveTrigger, evictTrigger, ownCopyTrigger, treeTrigger trigger
+	damageTrigger, claimScanTrigger, adoptTrigger, evictTrigger, ownCopyTrigger, treeTrigger trigger
 }
 
 // trigger wakes one goroutine. Wake-ups that arrive while it works are merged into one.
@@ -180,12 +170,16 @@ func New(config Config) (*Service, error) {
 	shared := &environment{config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), store: store}
 	s = &Service{
 		environment: shared, pins: pinKeeper{shared},
-		claims: newClaims(config.Policy.ShardBits), suspects: map[content.ID]bool{},
-		surplus: map[uint32]*surplusShard{}, uploadTimes: map[uint32]time.Time{},
+		suspects: map[content.ID]bool{},
+		surplus:  map[uint32]*surplusShard{}, uploadTimes: map[uint32]time.Time{},
 		scrubSlot: make(chan struct{}, 1), adoptSlot: make(chan struct{}, 1), uploadSlots: make(chan struct{}, maxUploadCount),
-		scanTrigger: make(trigger, 1), damageTrigger: make(trigger, 1), claimScanTrigger: make(trigger, 1),
-		adoptTrigger: make(trigger, 1), saveTrigger: make(trigger, 1), evictTrigger: make(trigger, 1), ownCopyTrigger: make(trigger, 1),
+		damageTrigger: make(trigger, 1), claimScanTrigger: make(trigger, 1),
+		adoptTrigger: make(trigger, 1), evictTrigger: make(trigger, 1), ownCopyTrigger: make(trigger, 1),
 		treeTrigger: make(trigger, 1),
+	}
+	s.inventory = &inventoryKeeper{
+		environment: shared, isOversized: s.isOversized, isFull: s.IsFull, claims: newClaims(config.Policy.ShardBits),
+		scanTrigger: make(trigger, 1), saveTrigger: make(trigger, 1),
 	}
 	s.collector = &collector{environment: shared, afterRemoval: s.afterRemoval}
 	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
@@ -206,7 +200,7 @@ func New(config Config) (*Service, error) {
 func (s *Service) Run(ctx context.Context) error {
 	policy := s.config.Policy
 	var group sync.WaitGroup
-	group.Go(func() { s.runFollower(ctx) })
+	group.Go(func() { s.inventory.runFollower(ctx) })
 	group.Go(func() { s.runScrubber(ctx) })
 	group.Go(func() { s.runAdopter(ctx) })
 	group.Go(func() { s.runCollector(ctx) })
@@ -216,7 +210,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.runOnTrigger(ctx, s.claimScanTrigger, policy.AttestationMinInterval, "look for lost files", s.scanClaimedObjects)
 	})
 	group.Go(func() {
-		s.runOnTrigger(ctx, s.saveTrigger, policy.AttestationMinInterval, "save storage state", func(context.Context) error { return s.saveState() })
+		s.runOnTrigger(ctx, s.inventory.saveTrigger, policy.AttestationMinInterval, "save storage state", func(context.Context) error { return s.saveState() })
 	})
 	group.Go(func() { s.runOnTrigger(ctx, s.evictTrigger, 0, "evict surplus copies", s.evictInBackground) })
 	group.Go(func() { s.runOnTrigger(ctx, s.ownCopyTrigger, 0, "copy adopted files", s.replaceLinks) })
@@ -260,7 +254,5 @@ func acquireSlot(ctx context.Context, slots chan struct{}) error {
 
 // withLock runs access with the mutex held.
 func (s *Service) withLock(access func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	access()
+	s.inventory.update(func(*claims) { access() })
 }

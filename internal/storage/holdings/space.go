@@ -120,9 +120,9 @@ func (s *Service) updateFull() {
 		}
 		isFull := s.accessErr != nil || min(s.GetRepairBytes(), s.allocationFailure.getMaxWriteBytes()) < requiredBytes
 		if s.isFull.Swap(isFull) != isFull {
-			s.claims.isChanged = true
+			s.inventory.claims.isChanged = true
 			s.logger.Warn("storage state changed", "full", isFull, "used_bytes", usage.UsedBytes, "available_bytes", usage.AvailableBytes)
 		}
 	})
-	s.announce()
+	s.inventory.announce()
 }

@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
@@ -14,8 +16,8 @@ import (
 const (
 	stateName    = "holdings.state"
 	stateVersion = 1
-	// reclaimableBit marks the saved flags of a shard of claims.reclaimable. It is none of savedFlags, so earlier releases ignore it.
-	reclaimableBit = byte(isAssigned)
+	// omittedBit marks the saved flags of a claimed shard that the inventory omits.
+	omittedBit = byte(isAssigned)
 )
 
 // staleFingerprint matches no directories, so the next start repeats a scan that has not finished.
@@ -36,6 +38,9 @@ type savedState struct {
 	IsDraining bool                  `cbor:"8,keyasint"`
 	// Fingerprint is that of the object directories, taken before the other fields. It is zero while the claims are unconfirmed.
 	Fingerprint signing.Hash `cbor:"9,keyasint"`
+	// Incomplete and Gaps are those of the inventory.
+	Incomplete attestation.ShardSet `cbor:"10,keyasint,omitzero"`
+	Gaps       []attestation.GapRun `cbor:"11,keyasint,omitempty"`
 }
 
 // loadState starts without claims if the file is absent or damaged: scans then restore them.
@@ -56,27 +61,15 @@ func (s *Service) loadState() error {
 	if err != nil || state.Version != stateVersion {
 		return fmt.Errorf("load %s: format is not version %d; a newer release may have written it", stateName, stateVersion)
 	}
-	if state.ArchiveID != s.config.ArchiveID || len(state.Shards) != len(s.claims.shards) {
+	if state.ArchiveID != s.config.ArchiveID || len(state.Shards) != len(s.inventory.claims.shards) {
 		return fmt.Errorf("data directory %s belongs to archive=%s, not archive=%s", s.config.DataDirectory, state.ArchiveID, s.config.ArchiveID)
 	}
-	for shard, flags := range state.Shards {
-		s.claims.shards[shard] = shardFlags(flags) & savedFlags
-		if flags&reclaimableBit != 0 {
-			s.claims.reclaimable[uint32(shard)] = true
-			s.claims.shards[shard] |= needsScan
-		}
-		if s.claims.has(uint32(shard), isClaimed) && (s.mayHaveLinks() || s.claims.has(uint32(shard), hasLinks)) {
-			s.claims.shards[shard] |= hasLinks | needsScan
-		}
-	}
-	s.claims.epoch, s.claims.followedEpoch = state.Epoch, state.Epoch
-	for _, id := range state.Missing {
-		s.claims.addMissing(id, missingObject{since: time.Now()})
-	}
-	s.claims.isChanged, s.claims.isRetracted, s.claims.isUnsaved = false, false, false
+	state.restoreClaims(s.inventory.claims, s.mayHaveLinks())
 	// A ledger that is behind the state may continue with another history, and then passes its epoch unnoticed.
-	if state.Epoch > s.getLedgerEpoch() || state.Fingerprint == (signing.Hash{}) {
-		s.claims.isUnconfirmed, s.claims.isUnsaved = true, true
+	// So does one of a later generation, which lacks the retirements of the lost history.
+	ledgerEpoch := s.getLedgerEpoch()
+	if state.Epoch > ledgerEpoch || membership.GetGeneration(state.Epoch) != membership.GetGeneration(ledgerEpoch) || state.Fingerprint == (signing.Hash{}) {
+		s.inventory.claims.isUnconfirmed, s.inventory.claims.isUnsaved = true, true
 	}
 	s.scrubPosition, s.isDraining, s.needsRecount = state.Scrub, state.IsDraining, state.Counters == nil
 	s.needsRecovery = s.needsRecount
@@ -92,41 +85,76 @@ func (s *Service) loadState() error {
 	return s.store.RestoreCounters(*state.Counters)
 }
 
+func (state *savedState) captureClaims(c *claims) {
+	inventory := c.getInventory()
+	state.Epoch, state.Missing, state.Incomplete, state.Gaps = c.epoch, inventory.Missing, inventory.Incomplete, inventory.Gaps
+	state.Shards = make([]byte, len(c.shards))
+	for shard, flags := range c.shards {
+		state.Shards[shard] = byte(flags & savedFlags)
+		if flags&isClaimed != 0 && !inventory.Shards.Contains(uint32(shard)) {
+			state.Shards[shard] |= omittedBit
+		}
+	}
+}
+
+// restoreClaims sets c, which is new. Each shard that lacked objects is scanned again.
+func (state *savedState) restoreClaims(c *claims, mayHaveLinks bool) {
+	c.epoch = state.Epoch
+	saved := attestation.Inventory{Incomplete: state.Incomplete, Gaps: state.Gaps}
+	pastEpochs := attestation.EpochRange{First: 1, Last: max(1, state.Epoch)}
+	for index, flags := range state.Shards {
+		shard := uint32(index)
+		c.shards[shard], c.storedEpochs[shard] = shardFlags(flags)&savedFlags, pastEpochs
+		gap := saved.FindGap(shard)
+		if flags&omittedBit != 0 {
+			c.shards[shard], gap = c.shards[shard]|isClaimed, pastEpochs
+		}
+		if !c.has(shard, isClaimed) {
+			continue
+		}
+		if !gap.IsZero() {
+			first := max(1, gap.First)
+			c.shortfalls[shard] = &shortfall{objects: missingSet{}, untracked: attestation.EpochRange{First: first, Last: max(first, gap.Last)}}
+			c.shards[shard] |= needsScan
+		}
+		if mayHaveLinks || c.has(shard, hasLinks) {
+			c.shards[shard] |= hasLinks | needsScan
+		}
+	}
+	for _, id := range state.Missing {
+		if shard := content.Shard(id, c.shardBits); c.has(shard, isClaimed) {
+			c.trackMissing(shard, id, missingObject{epochs: pastEpochs, isLost: true})
+			c.shards[shard] |= needsScan
+		}
+	}
+}
+
 // saveState makes the current state durable, if it changed.
 func (s *Service) saveState() error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
 	var isUnsaved bool
-	s.withLock(func() { isUnsaved = s.claims.isUnsaved })
+	s.withLock(func() { isUnsaved = s.inventory.claims.isUnsaved })
 	if !isUnsaved {
 		return nil
 	}
 	fingerprint := s.store.Fingerprint()
 	var state *savedState
-	s.withLock(func() { state, s.claims.isUnsaved = s.captureState(fingerprint), false })
+	s.withLock(func() { state, s.inventory.claims.isUnsaved = s.captureState(fingerprint), false })
 	err := s.store.SaveRecord(stateName, signing.Encode(state))
 	if err != nil {
-		s.withLock(func() { s.claims.isUnsaved = true })
+		s.withLock(func() { s.inventory.claims.isUnsaved = true })
 	}
 	return err
 }
 
 func (s *Service) captureState(fingerprint signing.Hash) *savedState {
-	state := &savedState{
-		Version: stateVersion, ArchiveID: s.config.ArchiveID, Epoch: s.claims.epoch,
-		Shards: make([]byte, len(s.claims.shards)), Missing: s.claims.getInventory().Missing,
-		Scrub: s.scrubPosition, IsDraining: s.isDraining,
-	}
-	for shard, flags := range s.claims.shards {
-		state.Shards[shard] = byte(flags & savedFlags)
-		if s.claims.isReclaimable(uint32(shard)) {
-			state.Shards[shard] |= reclaimableBit
-		}
-	}
+	state := &savedState{Version: stateVersion, ArchiveID: s.config.ArchiveID, Scrub: s.scrubPosition, IsDraining: s.isDraining}
+	state.captureClaims(s.inventory.claims)
 	if s.claimScanRequestCount > 0 {
 		fingerprint = staleFingerprint
 	}
-	if !s.claims.isUnconfirmed {
+	if !s.inventory.claims.isUnconfirmed {
 		state.Fingerprint = fingerprint
 	}
 	if !s.needsRecount && !s.needsRecovery {

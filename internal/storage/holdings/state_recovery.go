@@ -3,12 +3,10 @@ package holdings
 import (
 	"context"
 	"errors"
-	"maps"
-	"math"
-	"slices"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -20,7 +18,7 @@ func (s *Service) recoverState(ctx context.Context) error {
 	if err := errors.Join(s.recoverOccupiedShards(ctx), s.recount(ctx)); err != nil {
 		return err
 	}
-	hasObjects := len(s.listShards(isOccupied)) > 0
+	hasObjects := len(s.inventory.listShards(isOccupied)) > 0
 	if hasObjects {
 		s.treeTrigger.fire()
 	}
@@ -29,8 +27,8 @@ func (s *Service) recoverState(ctx context.Context) error {
 			return err
 		}
 	}
-	s.withLock(func() { s.needsRecovery, s.claims.isUnsaved = false, true })
-	s.announce()
+	s.withLock(func() { s.needsRecovery, s.inventory.claims.isUnsaved = false, true })
+	s.inventory.announce()
 	return nil
 }
 
@@ -43,7 +41,7 @@ func (s *Service) recoverOccupiedShards(ctx context.Context) error {
 		}
 		s.withLock(func() {
 			for _, id := range ids {
-				s.claims.markOccupied(s.getShard(id))
+				s.inventory.claims.markOccupied(s.getShard(id))
 			}
 		})
 	}
@@ -56,24 +54,21 @@ func (s *Service) recoverClaims(ctx context.Context) error {
 	if err := s.waitUntilCaughtUp(ctx); err != nil {
 		return err
 	}
-	defer s.announce()
-	if err := s.followLedger(ctx); err != nil {
+	defer s.inventory.announce()
+	if err := s.inventory.followLedger(ctx); err != nil {
 		return err
 	}
-	shards, epoch, err := s.planRecovery(ctx)
-	if err != nil {
-		return err
-	}
-	s.withLock(func() {
-		s.claims.epoch, s.claims.isEpochHeld = min(s.claims.epoch, epoch), true
-		s.claims.markChanged()
-	})
-	defer s.updateClaims(func(c *claims) { c.isEpochHeld = false })
-	for _, shard := range shards {
-		_, _, err := s.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
-			if c.has(shard, isOccupied) && !c.has(shard, isClaimed) && s.surplus[shard] == nil {
-				c.claimStored(shard, missing, maxRecoveredListedCount)
+	for _, shard := range s.inventory.listShards(isOccupied) {
+		_, _, err := s.inventory.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
+			stored := c.storedEpochs[shard]
+			if c.has(shard, isClaimed) || s.surplus[shard] != nil || (stored.IsZero() && len(missing) > 0) {
+				return
 			}
+			for id, object := range missing {
+				object.isLost = object.epochs.First <= stored.Last
+				missing[id] = object
+			}
+			c.claimShard(shard, missing)
 		})
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
@@ -82,61 +77,47 @@ func (s *Service) recoverClaims(ctx context.Context) error {
 	return nil
 }
 
-// planRecovery returns the occupied shards that have a live object or lack none, and the epoch
-// through which the complete ones among them have the most objects.
-func (s *Service) planRecovery(ctx context.Context) (shards []uint32, bestEpoch uint64, _ error) {
-	countChanges := map[uint64]int{} // By epoch, the change in that number of objects.
-	for _, shard := range s.listShards(isOccupied) {
-		var storedEpochs []uint64
-		missingEpoch := uint64(math.MaxUint64)
-		err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
-			if isPresent {
-				storedEpochs = append(storedEpochs, record.AddedEpoch)
-			} else {
-				missingEpoch = min(missingEpoch, record.AddedEpoch)
-			}
-		})
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return nil, 0, err
-		}
-		if len(storedEpochs) > 0 || missingEpoch == math.MaxUint64 {
-			shards = append(shards, shard)
-		}
-		for _, epoch := range storedEpochs {
-			if epoch < missingEpoch {
-				countChanges[epoch]++
-				countChanges[missingEpoch]--
-			}
-		}
-	}
-	var count, bestCount int
-	for _, epoch := range slices.Sorted(maps.Keys(countChanges)) {
-		count += countChanges[epoch]
-		if count > bestCount {
-			bestEpoch, bestCount = epoch, count
-		}
-	}
-	return shards, bestEpoch, nil
+// requestClaimScan starts scanClaimedObjects, in this process or else in the next one.
+func (s *Service) requestClaimScan() {
+	s.withLock(func() { s.claimScanRequestCount, s.inventory.claims.isUnsaved = s.claimScanRequestCount+1, true })
+	s.claimScanTrigger.fire()
 }
 
-// claimStored takes the missing objects of a scan. It claims shard if the inventory then lists
-// none of them, or the partly claimed shards list at most limit IDs.
-func (c *claims) claimStored(shard uint32, missing missingSet, limit int) {
-	listedCount := 0
-	for _, object := range missing {
-		if c.isListed(object) {
-			listedCount++
+// scanClaimedObjects looks for every claimed object by name and size. It follows any loss, since one
+// accident usually takes many files, and each one that an audit finds first is an audit loss.
+func (s *Service) scanClaimedObjects(ctx context.Context) error {
+	s.adoptTrigger.fire()
+	var requestCount int
+	s.withLock(func() { requestCount = s.claimScanRequestCount })
+	if err := s.inventory.scanShards(ctx, isClaimed); err != nil {
+		return err
+	}
+	s.withLock(func() { s.claimScanRequestCount -= requestCount })
+	return s.recount(ctx)
+}
+
+func (s *Service) recount(ctx context.Context) error {
+	for prefix := range objectstore.PrefixCount {
+		if err := errors.Join(s.store.Recount(byte(prefix)), ctx.Err()); err != nil {
+			return err
 		}
 	}
-	if listedCount > 0 {
-		if c.countPartialMissing()+listedCount > limit {
+	s.withLock(func() { s.needsRecount, s.inventory.claims.isUnsaved = false, true })
+	s.updateFull()
+	return nil
+}
+
+// checkAtStart scans the store if its directories changed after the state was saved: files were
+// deleted or restored while the server was down, or it crashed with writes that it had not counted.
+func (s *Service) checkAtStart(ctx context.Context) {
+	var needsRecovery, isStateStale bool
+	s.withLock(func() { needsRecovery, isStateStale = s.needsRecovery, s.claimScanRequestCount > 0 })
+	if isStateStale {
+		s.claimScanTrigger.fire()
+	}
+	for failureCount := 0; needsRecovery && s.logFailure("check storage at start", s.recoverState(ctx)); failureCount++ {
+		if wakeup.Sleep(ctx, backoff.ComputeDelay(s.config.Policy.AttestationInterval, maxRecoveryRetryDelay, failureCount)) != nil {
 			return
 		}
-		c.shards[shard] |= isPartial
 	}
-	c.shards[shard] = c.shards[shard]&^isIncomplete | isClaimed
-	for id, object := range missing {
-		c.addMissing(id, object)
-	}
-	c.markChanged()
 }

@@ -118,7 +118,7 @@ func TestDrainSurvivesTheLossOfTheStateFile(t *testing.T) {
 	requireEqual(t, "isDraining after the cancellation", h.IsDraining(), false)
 }
 
-// An earlier release starts and cancels a drain in the state file alone.
+// The record is older than the state file, as after a failed write.
 func TestStateFileCorrectsTheDrainRecord(t *testing.T) {
 	for _, expected := range []bool{false, true} {
 		h := newHarness(t)

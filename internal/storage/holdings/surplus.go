@@ -38,7 +38,7 @@ type surplusShard struct {
 // SurplusShards returns, in ascending order, the unassigned shards that may have objects here.
 func (s *Service) SurplusShards() (shards []uint32) {
 	s.withLock(func() {
-		shards = s.claims.listShards(func(shard uint32) bool { return s.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied })
+		shards = s.inventory.claims.listShards(func(shard uint32) bool { return s.inventory.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied })
 	})
 	return shards
 }
@@ -47,7 +47,7 @@ func (s *Service) SurplusShards() (shards []uint32) {
 // Policy.RetractionDelay their objects yield to any write that needs the space. Only a live, unpinned
 // object is deleted, and only if isStillSafe, called just before the unlink, is true.
 func (s *Service) SetReleasableShards(releasable attestation.ShardSet, isStillSafe func(content.ID) bool) {
-	s.updateClaims(func(c *claims) {
+	s.inventory.update(func(c *claims) {
 		s.isStillSafe = isStillSafe
 		for _, surplus := range s.surplus {
 			surplus.isReleasable = false
@@ -65,7 +65,7 @@ func (s *Service) SetReleasableShards(releasable attestation.ShardSet, isStillSa
 		}
 		c.isRetracted = wasRetracted // Not urgent: the bytes outlast the next attestations.
 	})
-	s.announce()
+	s.inventory.announce()
 	s.evictTrigger.fire()
 }
 
@@ -82,8 +82,8 @@ func (s *Service) recordUpload(id content.ID) {
 
 // listEvictableShards returns the shards that may be evicted now and that isSelected accepts, oldest first.
 func (s *Service) listEvictableShards(isSelected func(*surplusShard) bool) (shards []uint32) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.inventory.mutex.Lock()
+	defer s.inventory.mutex.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(s.uploadTimes, func(_ uint32, uploadedAt time.Time) bool { return now.Sub(uploadedAt) > s.config.Policy.SurplusDelay })
 	for shard, surplus := range s.surplus {
@@ -203,7 +203,7 @@ func (s *Service) removeSurplus(ids []content.ID, mayRemove func(content.ID) boo
 func (s *Service) forgetShardLocked(shard uint32) {
 	delete(s.surplus, shard)
 	delete(s.loadedRetractionTimes, shard)
-	s.claims.shards[shard] &^= isOccupied
+	s.inventory.claims.shards[shard] &^= isOccupied
 }
 
 // mayEvict is the last check before an unlink. The shard may have been assigned since it was listed.

@@ -2,7 +2,7 @@ package holdings
 
 // ClaimShard claims shard without a scan.
 func (s *Service) ClaimShard(shard uint32) {
-	s.withLock(func() { s.claims.shards[shard] |= isClaimed })
+	s.withLock(func() { s.inventory.claims.shards[shard] |= isClaimed })
 }
 
 // CountSuspects returns the number of queued damage checks.

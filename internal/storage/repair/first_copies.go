@@ -31,22 +31,18 @@ func (v *view) hasAdopterCopy(window shardWindow) bool {
 }
 
 // addShard enters a shard that no adopter has copied. The copy falls to the best-ranked adopter that can make it.
-// At format 1 every server may be an adopter, and no copy is reported, so no space is reserved for another server's shard.
 func (f *firstCopyPlan) addShard(v *view, window shardWindow) {
-	areLinksKnown := v.Snapshot.Members.HasFormat(2)
-	if areLinksKnown {
-		f.uncopied = append(f.uncopied, window.shard)
-	}
+	f.uncopied = append(f.uncopied, window.shard)
 	assigned, rank := holderSet{view: v}, 0
 	for _, index := range window.servers {
 		server := v.servers[index]
 		if server == v.self {
 			break
 		}
-		if !v.isAvailable(server, window.shard) || assigned.count() == v.target || !assigned.add(server) || (areLinksKnown && hasOwnCopy(server, window.shard)) {
+		if !v.isAvailable(server, window.shard) || assigned.count() == v.target || !assigned.add(server) || hasOwnCopy(server, window.shard) {
 			continue
 		}
-		if areLinksKnown && canReplaceLinks(server, window.shard) {
+		if canReplaceLinks(server, window.shard) {
 			return
 		}
 		rank++

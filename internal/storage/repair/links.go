@@ -102,10 +102,10 @@ func (c *copyCounter) isSufficient(holderCount, maxOwnCount int) bool {
 
 // needsOwnCopy reports whether this server, which is assigned the shard, must replace its links with
 // copies. The best-ranked adopters do so until the assigned servers meet the target of own copies, or
-// have enough for a drain to finish. At format 1 no server reports its links, so each may have some.
+// have enough for a drain to finish.
 func (v *view) needsOwnCopy(window shardWindow) bool {
-	shard, areLinksKnown := window.shard, v.Snapshot.Members.HasFormat(2)
-	if areLinksKnown && hasOwnCopy(v.self, shard) {
+	shard := window.shard
+	if hasOwnCopy(v.self, shard) {
 		return false
 	}
 	hasDrain := slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool { return v.isDraining(v.servers[index]) })
@@ -117,7 +117,7 @@ func (v *view) needsOwnCopy(window shardWindow) bool {
 		if !v.isAvailable(server, shard) || assigned.count() == v.target || !assigned.add(server) {
 			continue
 		}
-		if (areLinksKnown && hasOwnCopy(server, shard)) || (isBetterRanked && canReplaceLinks(server, shard)) {
+		if hasOwnCopy(server, shard) || (isBetterRanked && canReplaceLinks(server, shard)) {
 			own.add(server)
 		}
 	}

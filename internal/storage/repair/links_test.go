@@ -2,11 +2,9 @@ package repair
 
 import (
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
 var refusingFlags = attestation.ShardFlags{Linked: attestation.NewShardSet(testShard), Oversized: attestation.NewShardSet(testShard)}
@@ -49,12 +47,6 @@ func TestLastAdopterCopiesItsLinksAtOnce(t *testing.T) {
 	s.requireOwnCopies(t)
 	s.fail(0)
 	s.requireOwnCopies(t, 1)
-}
-
-func TestBestRankedServersKeepOwnCopiesAtFormat1(t *testing.T) {
-	s := newStartingScenario(membershiptest.NewFormat1(20, 20).Genesis.Members)
-	s.advance(2 * time.Minute)
-	s.requireOwnCopies(t, 0, 1, 2, 3)
 }
 
 func TestRefusingHoldersCountAsOneAndKeepTheirRank(t *testing.T) {

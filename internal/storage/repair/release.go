@@ -62,13 +62,15 @@ type Checker struct {
 	usable []bool
 	// isCurrent selects the servers whose statements a drain and a displacement rely on.
 	isCurrent func(*audit.ServerStatus) bool
+	// lacksBudget has the indexes of the servers whose copies [Checker.IsHeldElsewhere] takes for no own copies.
+	lacksBudget map[int]bool
 }
 
 // NewChecker returns the checker for the server with key self.
 func NewChecker(policy membership.Policy, snapshot *audit.Snapshot, self signing.PublicKey) *Checker {
 	planner := Planner{policy: policy, self: self}
 	v := planner.newView(Input{Snapshot: snapshot, Summarize: func(uint32) ShardSummary { return ShardSummary{} }})
-	return &Checker{v, v.listUsable(), func(*audit.ServerStatus) bool { return true }}
+	return &Checker{view: v, usable: v.listUsable(), isCurrent: func(*audit.ServerStatus) bool { return true }}
 }
 
 // GetMembersRoot returns the root of the membership by which the checker ranks servers.
@@ -77,16 +79,31 @@ func (c *Checker) GetMembersRoot() signing.Hash { return c.view.Snapshot.Members
 // RequireStatements returns a checker that counts only the copies of the servers for which isCurrent is true.
 // The others still raise the number of copies that [Checker.IsHeldElsewhere] requires.
 func (c *Checker) RequireStatements(isCurrent func(*audit.ServerStatus) bool) *Checker {
-	return &Checker{c.view, c.usable, isCurrent}
+	return &Checker{c.view, c.usable, isCurrent, c.lacksBudget}
+}
+
+// RequireBudgets returns a checker whose [Checker.IsHeldElsewhere] relies on no server whose monthly budget is below
+// the bytes of all shards that it shares with this one. It also returns their number.
+func (c *Checker) RequireBudgets(summarize func(shard uint32) ShardSummary) (_ *Checker, cappedCount int) {
+	v, lacksBudget := c.view, map[int]bool{}
+	for _, server := range v.servers {
+		if v.self == nil || server == v.self || !server.Budget.IsCapped {
+			continue
+		}
+		var sharedBytes uint64
+		for shard := range server.Claimed.Shards.Intersect(v.self.Claimed.Shards).All() {
+			sharedBytes += uint64(summarize(shard).ByteCount)
+		}
+		if sharedBytes > server.Budget.RemainingBytes {
+			lacksBudget[server.Index] = true
+		}
+	}
+	return &Checker{v, c.usable, c.isCurrent, lacksBudget}, len(lacksBudget)
 }
 
 // IsReleasable reports whether enough operators that rank above the server are audited holders
-// of the file. Two servers therefore never rely on each other's copies. Nothing is releasable
-// at format 1, in which all of those could be adopted links.
+// of the file. Two servers therefore never rely on each other's copies.
 func (c *Checker) IsReleasable(id content.ID, addedEpoch uint64) bool {
-	if !c.view.Snapshot.Members.HasFormat(2) {
-		return false
-	}
 	shardBits := c.view.policy.ShardBits
 	return c.view.hasBetterRankedHolders(content.Shard(id, shardBits), func(server *audit.ServerStatus) bool {
 		return server.Audited.Covers(id, addedEpoch, shardBits)
@@ -101,16 +118,13 @@ func (c *Checker) IsDisplaceable(shard uint32, epoch uint64) bool {
 	copies := v.countBetterRankedHolders(shard, func(server *audit.ServerStatus) bool {
 		return v.holdsThrough(&server.Audited, shard, epoch) && c.isCurrent(server)
 	})
-	return v.Snapshot.Members.HasFormat(2) && copies.own.count() >= v.getDisplacementThreshold()
+	return copies.own.count() >= v.getDisplacementThreshold()
 }
 
 // ListLeaseGrantors returns the best-ranked other servers that satisfy the threshold of [Checker.IsDisplaceable], whatever
 // the rank of this one, or nil if there are too few. The server may give up its copy while each has granted it a lease.
 func (c *Checker) ListLeaseGrantors(shard uint32, epoch uint64) (grantors []signing.PublicKey) {
 	v := c.view
-	if !v.Snapshot.Members.HasFormat(2) {
-		return nil
-	}
 	holders := holderSet{view: v}
 	for _, index := range v.table.RankFirst(shard, v.policy.RankedHolderCount) {
 		server := v.servers[index]
@@ -154,15 +168,18 @@ func (c *Checker) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
 			continue
 		}
 		isHolder := server.Audited.Covers(id, addedEpoch, v.policy.ShardBits)
-		// A full server that lacks many files lists none, and holds its inventory's epoch back instead.
 		cannotFetch := server.Full && c.isCurrent(server) && !server.Claimed.Covers(id, addedEpoch, v.policy.ShardBits)
 		if isHolder || (v.isAvailable(server, shard) && !cannotFetch) {
 			available.holders.add(server)
-			if mayProvideOwnCopy(server, shard) || !c.isCurrent(server) {
+			if (mayProvideOwnCopy(server, shard) && !c.lacksBudget[server.Index]) || !c.isCurrent(server) {
 				available.own.add(server)
 			}
 		}
-		if isHolder && c.isCurrent(server) {
+		switch {
+		case !isHolder || !c.isCurrent(server):
+		case c.lacksBudget[server.Index]:
+			copies.holders.add(server)
+		default:
 			copies.add(server)
 		}
 	}

@@ -44,7 +44,7 @@ func (e *emergencyState) listBlockedRepairers(v *view, candidates []*audit.Serve
 // listTransfers returns the shards that this server copies to make space on the blocked repairers of shards that it
 // holds itself. Within Policy.UnavailableDelay, a shard gets a further transfer only after its last one was consumed.
 func (p *Planner) listTransfers(v *view) (shards []uint32) {
-	if len(p.emergencies) == 0 || !v.Snapshot.Members.HasFormat(2) || v.self.State != audit.Verified || v.self.Draining {
+	if len(p.emergencies) == 0 || v.self.State != audit.Verified || v.self.Draining {
 		return nil
 	}
 	transferable := map[transferSource][]uint32{}

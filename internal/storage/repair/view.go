@@ -122,19 +122,12 @@ func (v *view) isAvailable(server *audit.ServerStatus, shard uint32) bool {
 
 // lacksSpace reports whether a file of shard does not fit on server. One that only refuses reads lists no missing file.
 func (v *view) lacksSpace(server *audit.ServerStatus, shard uint32) bool {
-	return server.ShardFlags.Oversized.Contains(shard) && (!isRefusing(server, shard) || len(v.listMissing(&server.Claimed, shard)) > 0)
+	return server.ShardFlags.Oversized.Contains(shard) && (!isRefusing(server, shard) || !v.holdsThrough(&server.Claimed, shard, server.Claimed.Epoch) && server.Claimed.Shards.Contains(shard))
 }
 
 // isLost reports whether server has been unverified for Policy.UnavailableDelay.
 func (v *view) isLost(server *audit.ServerStatus) bool {
-	if server.State != audit.Unverified {
-		return false
-	}
-	since := server.UnverifiedSince
-	if silentSince := server.AttestedAt.Add(v.policy.PassLifetime); !server.AttestedAt.IsZero() && silentSince.Before(since) {
-		since = silentSince // UnverifiedSince is never before this node's start.
-	}
-	return v.Snapshot.Time.Sub(since) >= v.policy.UnavailableDelay
+	return server.MeasureUnverified(v.Snapshot.Time, v.policy) >= v.policy.UnavailableDelay
 }
 
 // isAssigned reports whether this server is among the best-ranked available servers. Its own
@@ -171,5 +164,5 @@ func (v *view) holdsThrough(inventory *attestation.Inventory, shard uint32, epoc
 }
 
 func coversShard(inventory *attestation.Inventory, shard uint32, epoch uint64) bool {
-	return inventory.Epoch >= epoch && inventory.Shards.Contains(shard)
+	return inventory.Shards.Contains(shard) && inventory.GetShardEpoch(shard) >= epoch
 }

@@ -2,6 +2,7 @@ package repairer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -22,6 +23,9 @@ type DrainCheck struct {
 	HasVerifiedPeer bool
 	// AwaitedServerCount is the number of other verified servers that have not attested since the drain began.
 	AwaitedServerCount int
+	// AbsentServerCount, AbsenceDelay and CappedServerCount are as in holdings.DrainStatus.
+	AbsentServerCount, CappedServerCount int
+	AbsenceDelay                         time.Duration
 	// MissingVoterCount is the number of voters that a quorum would lack without this server, if it votes.
 	MissingVoterCount int
 	// IsVoteRequired means that the other voters are fewer than a quorum, even if all are online.
@@ -41,7 +45,8 @@ func (s *Service) CheckDrain() DrainCheck {
 		return start.precedes(server, s.config.Policy.AttestationMinInterval)
 	}
 	if checker := s.getChecker(); checker != nil {
-		check.IsHeldElsewhere = checker.RequireStatements(isCurrent).IsHeldElsewhere
+		checker, cappedCount := checker.RequireStatements(isCurrent).RequireBudgets(s.summarize)
+		check.IsHeldElsewhere, check.CappedServerCount = checker.IsHeldElsewhere, cappedCount
 	}
 	var isVoter bool
 	var onlineVoterCount int
@@ -50,6 +55,10 @@ func (s *Service) CheckDrain() DrainCheck {
 		if server.Key == s.config.Server {
 			isVoter = votes
 			continue
+		}
+		delay := s.config.Policy.UnavailableDelay - server.MeasureUnverified(snapshot.Time, &s.config.Policy)
+		if server.State == audit.Unverified && !server.Draining && delay > 0 {
+			check.AbsentServerCount, check.AbsenceDelay = check.AbsentServerCount+1, max(check.AbsenceDelay, delay)
 		}
 		if server.State != audit.Verified {
 			continue

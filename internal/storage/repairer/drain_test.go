@@ -19,11 +19,7 @@ type drainFixture struct {
 }
 
 func newDrainFixture(operatorCount int) *drainFixture {
-	return newDrainFixtureOf(membershiptest.New(operatorCount, operatorCount))
-}
-
-func newDrainFixtureOf(archive membershiptest.Archive) *drainFixture {
-	genesis := archive.Genesis
+	genesis := membershiptest.New(operatorCount, operatorCount).Genesis
 	f := &drainFixture{now: time.Unix(1e9, 0)}
 	inventory := attestation.Inventory{Shards: attestation.NewShardSet(0)}
 	for index, server := range genesis.Members.Servers {
@@ -31,7 +27,7 @@ func newDrainFixtureOf(archive membershiptest.Archive) *drainFixture {
 			Index: index, Key: server.Key, OperatorIndex: index, State: audit.Verified, AttestedAt: f.now, Claimed: inventory, Audited: inventory,
 		})
 	}
-	f.Service = &Service{config: Config{Server: f.servers[0].Key, Policy: genesis.Policy, Now: func() time.Time { return f.now }, Snapshot: func() *audit.Snapshot {
+	f.Service = &Service{config: Config{Ledger: uniformLedger{}, Server: f.servers[0].Key, Policy: genesis.Policy, Now: func() time.Time { return f.now }, Snapshot: func() *audit.Snapshot {
 		var servers []*audit.ServerStatus
 		for _, server := range f.servers {
 			servers = append(servers, &server)
@@ -125,4 +121,35 @@ func TestDrainOmitsVoterWithDiskFailure(t *testing.T) {
 	if actual := f.CheckDrain().MissingVoterCount; actual != 1 {
 		t.Errorf("missingVoterCount=%d, expected 1", actual)
 	}
+}
+
+// Every shard has 4 MiB. Each holder could send any one of the three that it shares with the draining server.
+func TestCappedHolderCountsForMoreThanItCanSend(t *testing.T) {
+	f := newDrainFixture(4)
+	for index := range f.servers {
+		f.servers[index].Claimed.Shards = attestation.NewShardSet(0, 1, 2)
+		f.servers[index].Budget = attestation.Budget{IsCapped: true, RemainingBytes: 5 << 20}
+	}
+	f.attestAfter(time.Minute, 1, 2, 3)
+	f.requireHeld(t, false, "no holder can send every shared shard")
+	if actual := f.CheckDrain().CappedServerCount; actual != 3 {
+		t.Errorf("cappedServerCount=%d, expected 3", actual)
+	}
+	f.servers[2].Budget.RemainingBytes = 12 << 20
+	f.requireHeld(t, true, "one holder can, and no other can provide a copy")
+}
+
+func TestDrainNamesTheDelayOfAnAbsentServer(t *testing.T) {
+	f := newDrainFixture(5)
+	absent := &f.servers[4]
+	absent.State, absent.AttestedAt, absent.Audited = audit.Unverified, time.Time{}, attestation.Inventory{}
+	absent.UnverifiedSince, absent.PriorUnverified = f.now, 20*time.Minute
+	f.servers[0].Draining = true
+	f.attestAfter(time.Minute, 1, 2, 3)
+	if check := f.CheckDrain(); check.AbsentServerCount != 1 || check.AbsenceDelay != 9*time.Minute {
+		t.Errorf("absentServerCount=%d absenceDelay=%v, expected 1 and 9m", check.AbsentServerCount, check.AbsenceDelay)
+	}
+	f.requireHeld(t, false, "the absent server may return")
+	f.attestAfter(9*time.Minute, 1, 2, 3)
+	f.requireHeld(t, true, "the delay has passed, in two processes")
 }

@@ -51,7 +51,7 @@ func (s *Service) HandleLease(_ context.Context, from signing.PublicKey, request
 	for _, id := range inventory.Missing {
 		incomplete = append(incomplete, content.Shard(id, s.config.Policy.ShardBits))
 	}
-	for shard := range inventory.Shards.Without(incomplete...).Intersect(requested).All() {
+	for shard := range inventory.Shards.Subtract(inventory.Incomplete).Without(incomplete...).Intersect(requested).All() {
 		if slices.Contains(checker.ListLeaseGrantors(shard, s.summarize(shard).LastAddedEpoch), from) &&
 			(!displaced.Contains(shard) || checker.IsRankedAbove(shard, from)) {
 			s.leases.expiries[shard] = time.Now().Add(s.config.Policy.PassLifetime)
@@ -102,7 +102,7 @@ func (s *Service) retractWithLeases(ctx context.Context, grantors map[uint32][]s
 	return retracted
 }
 
-// requestLeases returns the shards on which server grants a lease. An earlier release grants none.
+// requestLeases returns the shards on which server grants a lease.
 func (s *Service) requestLeases(ctx context.Context, server signing.PublicKey, shards attestation.ShardSet) (granted attestation.ShardSet) {
 	ctx, cancel := context.WithTimeout(ctx, s.config.Policy.RepairStartTimeout/2)
 	defer cancel()

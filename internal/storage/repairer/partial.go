@@ -7,9 +7,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// maxPartialClaimRetryCount spans two minutes of backoff, in which a server that is still fetching new files catches up.
-const maxPartialClaimRetryCount = 6
-
 // listNeeded returns the objects that t fetches. Those of a partial task are the ones that a verified server
 // claims: each of the others would wait for a timeout, and a later, sourceless task asks for them.
 func (s *Service) listNeeded(t task) ([]content.Object, error) {
@@ -34,9 +31,6 @@ func (s *Service) selectClaimed(shard uint32, missing []content.Object) []conten
 // finishPartialTasks claims the shards of j's partial tasks that have every object of listNeeded, and removes them from failed.
 func (s *Service) finishPartialTasks(j *job, failed map[uint32]bool) {
 	for _, t := range j.tasks {
-		if t.hasPartialCopy {
-			s.claimPartially(t.shard, t.IsUrgent) // The earlier claims may have been refused.
-		}
 		if !t.IsPartial {
 			if failed[t.shard] {
 				s.claimWithoutLostFiles(t.shard)
@@ -46,7 +40,7 @@ func (s *Service) finishPartialTasks(j *job, failed map[uint32]bool) {
 		if needed, err := s.listNeeded(t); err != nil || len(needed) > 0 {
 			continue
 		}
-		if !s.claimPartially(t.shard, t.IsUrgent) && t.failureCount < maxPartialClaimRetryCount {
+		if !s.claimPartially(t.shard) {
 			failed[t.shard] = true
 			continue
 		}
@@ -63,17 +57,16 @@ func (s *Service) claimWithoutLostFiles(shard uint32) {
 	}
 	missing, err := s.config.Holdings.MissingObjects(shard, maxShardObjectCount)
 	if err == nil && len(s.selectClaimed(shard, missing)) == 0 {
-		isAtRisk := len(s.config.Snapshot().ShardClaimants(shard)) <= s.config.Policy.RepairThreshold
-		s.claimPartially(shard, isAtRisk)
+		s.claimPartially(shard)
 	}
 }
 
-func (s *Service) claimPartially(shard uint32, isFirstCopy bool) bool {
-	hasClaim, err := s.config.Holdings.ClaimPartially(shard, isFirstCopy)
+func (s *Service) claimPartially(shard uint32) (isDone bool) {
+	err := s.config.Holdings.ClaimPartially(shard)
 	if err != nil {
 		s.config.Logger.Warn("cannot claim a part of a shard", "shard", shard, "error", err)
 	}
-	return hasClaim
+	return err == nil
 }
 
 func (q *queue) recordPartialCopy(shard uint32) {

@@ -16,10 +16,10 @@ import (
 // blockScanPauseFactor times the duration of a scan for blocked files is the pause before a new manifest is scanned.
 const blockScanPauseFactor = 100
 
-// blockScan holds the shards in which list names a live file of the manifest with root.
+// blockScan holds the shards in which list names a live file of the header with roots.
 type blockScan struct {
 	list   *blocklist.List
-	root   signing.Hash
+	roots  [2]signing.Hash
 	shards []uint32
 	nextAt time.Time
 }
@@ -34,7 +34,7 @@ func (s *Service) MarkRefusedShards(flags attestation.ShardFlags) attestation.Sh
 			refused = new(s.listShardsAbove(-1))
 		}
 	}
-	if len(*refused) == 0 || !s.config.Ledger.Current().Members.HasFormat(2) {
+	if len(*refused) == 0 {
 		return flags
 	}
 	return attestation.ShardFlags{Linked: flags.Linked.With(*refused...), Oversized: flags.Oversized.With(*refused...)}
@@ -77,8 +77,8 @@ func (s *Service) listShardsAbove(byteCount int64) (shards []uint32) {
 // updateBlockScan leaves scan unchanged after an error.
 func (s *Service) updateBlockScan(ctx context.Context, scan *blockScan) error {
 	startedAt := time.Now()
-	next := blockScan{list: s.blocked.Load(), root: s.config.Ledger.Current().Header.ManifestRoot}
-	if next.list == scan.list && (next.list == nil || next.root == scan.root || startedAt.Before(scan.nextAt)) {
+	next := blockScan{list: s.blocked.Load(), roots: s.config.Ledger.Current().Header.ListRoots()}
+	if next.list == scan.list && (next.list == nil || next.roots == scan.roots || startedAt.Before(scan.nextAt)) {
 		return nil
 	}
 	for shard := uint32(0); next.list != nil && int(shard) < s.config.Policy.ShardCount(); shard++ {

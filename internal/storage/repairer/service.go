@@ -65,7 +65,7 @@ type Holdings interface {
 	HasSkippedObjects(shard uint32) bool
 	ListLostObjects() []content.ID
 	Store(ctx context.Context, objects iter.Seq[content.Object], open func(content.Object) (io.ReadCloser, error)) error
-	ClaimPartially(shard uint32, isFirstCopy bool) (hasClaim bool, err error)
+	ClaimPartially(shard uint32) error
 	SurplusShards() []uint32
 	SetReleasableShards(releasable attestation.ShardSet, isStillSafe func(content.ID) bool)
 	CountPins() (map[uint32]int64, error)
@@ -140,8 +140,6 @@ type Service struct {
 	checkerMutex    sync.Mutex
 	checker         *repair.Checker
 	checkerSnapshot *audit.Snapshot
-	// upgradedAt is when this process saw the archive move to format 2, if it did.
-	upgradedAt time.Time
 }
 
 // New returns a service that does nothing until [Service.Run].

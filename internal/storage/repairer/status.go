@@ -17,20 +17,20 @@ type healthCache struct {
 	repair.Health
 	measuredAt   time.Time
 	planRevision uint64
-	manifestRoot signing.Hash
+	roots        [2]signing.Hash
 	incidents    incidentTracker
 }
 
 func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) healthCache {
-	root := s.config.Ledger.Current().Header.ManifestRoot
+	roots := s.config.Ledger.Current().Header.ListRoots()
 	s.plannerMutex.Lock()
 	defer s.plannerMutex.Unlock()
 	cache := &s.health
-	isUnchanged := s.planRevision > 0 && cache.planRevision == s.planRevision && cache.manifestRoot == root
+	isUnchanged := s.planRevision > 0 && cache.planRevision == s.planRevision && cache.roots == roots
 	// The time of a scan grows with the shards that have files, and so does the interval between scans.
 	maxAge = max(maxAge, s.config.Policy.RepairStartTimeout/time.Duration(s.config.Policy.ShardCount())*time.Duration(cache.ShardCount))
 	if !isUnchanged && input.Now.Sub(cache.measuredAt) >= maxAge {
-		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, root, cache.incidents}
+		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, roots, cache.incidents}
 		if !cache.IsStarting {
 			cache.incidents.observeHealth(input.Snapshot, &s.config.Policy, cache.AtRiskFileCount)
 		}

@@ -1,8 +1,6 @@
 package repairer
 
 import (
-	"time"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
@@ -10,7 +8,6 @@ import (
 
 // releaseSurplus turns the unassigned shards that enough others hold into a cache.
 func (s *Service) releaseSurplus(input repair.Input) {
-	s.getChecker() // It must see the format before an upgrade.
 	held := attestation.NewShardSet(s.config.Holdings.SurplusShards()...)
 	s.plannerMutex.Lock()
 	releasable := s.planner.SelectReleasable(input, held)
@@ -26,19 +23,14 @@ func (s *Service) isReleasable(id content.ID) bool {
 	return err == nil && found && checker != nil && checker.IsReleasable(id, record.AddedEpoch)
 }
 
-// getChecker returns the checker of the newest snapshot. It returns nil if there is none yet or it is old, as
-// after a pause, and while attestations from before an upgrade, which report no adopted links, may still count.
+// getChecker returns the checker of the newest snapshot. It returns nil if there is none yet or it is old, as after a pause.
 func (s *Service) getChecker() *repair.Checker {
 	s.checkerMutex.Lock()
 	defer s.checkerMutex.Unlock()
 	if snapshot := s.config.Snapshot(); snapshot != nil && snapshot != s.checkerSnapshot {
-		if s.checkerSnapshot != nil && !s.checkerSnapshot.Members.HasFormat(2) && snapshot.Members.HasFormat(2) {
-			s.upgradedAt = time.Now()
-		}
 		s.checker, s.checkerSnapshot = repair.NewChecker(s.config.Policy, snapshot, s.config.Server), snapshot
 	}
-	isStale := s.checker != nil && s.config.Now().Sub(s.checkerSnapshot.Time) > s.config.Policy.AttestationInterval
-	if isStale || time.Since(s.upgradedAt) < s.config.Policy.PassLifetime {
+	if s.checker != nil && s.config.Now().Sub(s.checkerSnapshot.Time) > s.config.Policy.AttestationInterval {
 		return nil
 	}
 	return s.checker

@@ -66,12 +66,8 @@ func TestNothingIsEvictedUntilHoldersCanReportTheirLinks(t *testing.T) {
 			snapshot = audit.NewSnapshot(time.Now(), members, s.config.Policy.ShardBits, servers)
 			return s.isReleasable(content.ID{})
 		}
-		if isReleasable(membershiptest.NewFormat1(8, 8)) || isReleasable(membershiptest.New(8, 8)) {
-			t.Error("releasable at format 1, or by attestations from before the upgrade")
-		}
-		time.Sleep(s.config.Policy.PassLifetime)
 		if !isReleasable(membershiptest.New(8, 8)) {
-			t.Error("not releasable after the upgrade")
+			t.Error("not releasable by a current snapshot")
 		}
 		time.Sleep(time.Hour)
 		if s.isReleasable(content.ID{}) {

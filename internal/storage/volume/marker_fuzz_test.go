@@ -2,7 +2,6 @@ package volume
 
 import (
 	"bytes"
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -19,7 +18,7 @@ func FuzzMarkerIsRewrittenOrLeftUnchanged(f *testing.F) {
 	}
 	archiveID, otherMarker := signing.Hash{1}, encodeMarker(format, signing.Hash{2})
 	f.Add(encodeMarker(format, archiveID))
-	f.Add(encodeMarker(upgradedFormat, archiveID))
+	f.Add(encodeMarker(earlierFormats[1], archiveID))
 	f.Add(otherMarker)
 	f.Add([]byte("damaged"))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -27,16 +26,12 @@ func FuzzMarkerIsRewrittenOrLeftUnchanged(f *testing.F) {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		expected, expectedFormat := data, format
-		var input marker
-		if text, err := textfile.Read(path, maxMarkerBytes); err == nil && json.Unmarshal(text, &input) == nil && input == newMarker(upgradedFormat, archiveID) {
-			expectedFormat = upgradedFormat
-		}
+		expected := data
 		if _, err := claimMarker(path, archiveID); err == nil {
 			if bytes.Equal(data, otherMarker) {
 				t.Error("the marker of another archive was accepted")
 			}
-			expected = encodeMarker(expectedFormat, archiveID)
+			expected = encodeMarker(format, archiveID)
 		}
 		// A byte order mark before an intact marker is kept.
 		if actual, err := os.ReadFile(path); err != nil || !bytes.HasSuffix(actual, expected) {

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -24,10 +25,8 @@ import (
 )
 
 const (
-	format = "mirrormesh-data/1"
-	// upgradedFormat marks a directory whose ledger has archive format 3. A release without that format
-	// refuses such a directory. It would otherwise take the ledger for corrupt, and delete it.
-	upgradedFormat = "mirrormesh-data/2"
+	// format differs from each of earlierFormats, whose releases would take the ledger for corrupt. They refuse the directory instead.
+	format         = "mirrormesh-data/3"
 	markerName     = "volume.json"
 	lockName       = "volume.lock"
 	maxMarkerBytes = 4096
@@ -134,7 +133,9 @@ func listForeignEntries(directory string) (foreign []fs.DirEntry, _ error) {
 	return foreign, nil
 }
 
-// claimMarker refuses an intact marker of another archive or version, and rewrites a damaged one.
+var earlierFormats = []string{"mirrormesh-data/1", "mirrormesh-data/2"}
+
+// claimMarker refuses an intact marker of another archive or a later version, and rewrites an earlier or damaged one.
 func claimMarker(path string, archiveID signing.Hash) (marker, error) {
 	expected := newMarker(format, archiveID)
 	var data []byte
@@ -144,33 +145,15 @@ func claimMarker(path string, archiveID signing.Hash) (marker, error) {
 	}
 	var actual marker
 	isIntact := json.Unmarshal(data, &actual) == nil && actual.Checksum == actual.computeChecksum()
-	if isIntact && actual.Format == upgradedFormat {
-		expected = newMarker(upgradedFormat, archiveID)
-	}
+	isEarlier := slices.Contains(earlierFormats, actual.Format) && actual.ArchiveID == archiveID
 	switch {
-	case isIntact && actual != expected:
+	case isIntact && actual != expected && !isEarlier:
 		return expected, fmt.Errorf("it has format=%q and archive=%s, expected format=%q and archive=%s", actual.Format, actual.ArchiveID, expected.Format, archiveID)
 	case bytes.Equal(data, textfile.EncodeJSON(expected)):
 		return expected, nil
 	default:
 		return expected, expected.save(path)
 	}
-}
-
-// MarkUpgraded makes releases without archive format 3 refuse the directory. It is not safe for concurrent use.
-func (v *Volume) MarkUpgraded() error {
-	upgraded := newMarker(upgradedFormat, v.marker.ArchiveID)
-	if v.marker == upgraded {
-		return nil
-	}
-	if err := v.Check(); err != nil {
-		return err
-	}
-	if err := upgraded.save(filepath.Join(filepath.Dir(v.lock.Path()), markerName)); err != nil {
-		return err
-	}
-	v.marker = upgraded
-	return nil
 }
 
 // Check returns an error that wraps [ErrMissing] if the directory is no longer the one that was opened.

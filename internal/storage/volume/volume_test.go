@@ -80,24 +80,6 @@ func TestRestoredObjectsAndALostMarkerAreAccepted(t *testing.T) {
 	}
 }
 
-func TestUpgradedMarkerPersistsAndDiffersFromTheReleasedOne(t *testing.T) {
-	directory := t.TempDir()
-	for _, isUpgrading := range []bool{true, false} {
-		volume, err := Open(directory, signing.Hash{1})
-		if err == nil && isUpgrading {
-			err = volume.MarkUpgraded()
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		data, err := os.ReadFile(filepath.Join(directory, markerName))
-		if err := errors.Join(err, volume.Close()); err != nil || !strings.Contains(string(data), `"mirrormesh-data/2"`) {
-			t.Fatalf("isUpgrading=%v: marker=%s error=%v, expected mirrormesh-data/2", isUpgrading, data, err)
-		}
-	}
-	requireOpenError(t, directory, signing.Hash{2}, "expected format=")
-}
-
 func TestOwnDirectoryIsAcceptedAfterItsFilesWereDeleted(t *testing.T) {
 	for name, isOpen := range map[string]bool{"temporary": true, holdingsStateName: false} {
 		directory := t.TempDir()
@@ -136,6 +118,24 @@ func TestReplacedDirectoryIsAcceptedOnlyWithFilesWrittenSinceTheLastCheck(t *tes
 		}
 		if err := CheckOwnership(directory); (err == nil) != isAccepted {
 			t.Errorf("age=%v: CheckOwnership = %v, expected isAccepted=%t", age, err, isAccepted)
+		}
+	}
+}
+
+func TestMarkerOfAnEarlierFormatIsUpgraded(t *testing.T) {
+	for _, earlierFormat := range earlierFormats {
+		directory := t.TempDir()
+		if err := newMarker(earlierFormat, signing.Hash{1}).save(filepath.Join(directory, markerName)); err != nil {
+			t.Fatal(err)
+		}
+		requireOpenError(t, directory, signing.Hash{2}, "expected format=")
+		volume, err := Open(directory, signing.Hash{1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		data, err := os.ReadFile(filepath.Join(directory, markerName))
+		if err := errors.Join(err, volume.Close()); err != nil || !strings.Contains(string(data), format) {
+			t.Errorf("marker=%s error=%v, expected %s", data, err, format)
 		}
 	}
 }

@@ -1,0 +1,96 @@
+package auditor
+
+import (
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+// population is the files that samples are drawn from: those of shards that were added after afterEpoch, and those of parts.
+type population struct {
+	shards     []uint32
+	afterEpoch uint64
+	parts      []shardPart
+}
+
+// shardPart is the files of one shard that were added in epochs.
+type shardPart struct {
+	shard  uint32
+	epochs attestation.EpochRange
+}
+
+func (p population) isEmpty() bool { return len(p.shards)+len(p.parts) == 0 }
+
+// addParts adds the files of shard that were added in epochs, and not in gap.
+func (p *population) addParts(shard uint32, epochs, gap attestation.EpochRange) {
+	if last := min(epochs.Last, max(gap.First, 1)-1); epochs.First <= last {
+		p.parts = append(p.parts, shardPart{shard, attestation.EpochRange{First: epochs.First, Last: last}})
+	}
+	if gap.Last < epochs.Last && epochs.First <= epochs.Last {
+		p.parts = append(p.parts, shardPart{shard, attestation.EpochRange{First: max(epochs.First, gap.Last+1), Last: epochs.Last}})
+	}
+}
+
+// selectCovered returns the files of shards that inventory covers, Missing aside.
+func (s *Service) selectCovered(inventory *attestation.Inventory, shards attestation.ShardSet) population {
+	return s.selectAdded(inventory, shards, 0)
+}
+
+func (s *Service) selectAdded(inventory *attestation.Inventory, shards attestation.ShardSet, afterEpoch uint64) population {
+	p := population{afterEpoch: afterEpoch}
+	if inventory.Epoch <= afterEpoch {
+		return p
+	}
+	for _, shard := range s.listShards(shards, afterEpoch) {
+		epochs := attestation.EpochRange{First: afterEpoch + 1, Last: min(inventory.Epoch, s.config.Ledger.ShardSummary(shard).LastAddedEpoch)}
+		if gap := inventory.FindGap(shard); gap.Last < epochs.First || gap.First > epochs.Last {
+			p.shards = append(p.shards, shard)
+		} else {
+			p.addParts(shard, epochs, gap)
+		}
+	}
+	return p
+}
+
+// selectGrowth returns the files of the shards of baseline that inventory covers and baseline does not, Missing aside.
+func (s *Service) selectGrowth(inventory, baseline *attestation.Inventory) population {
+	shards := inventory.Shards.Intersect(baseline.Shards)
+	p := s.selectAdded(inventory, shards, baseline.Epoch)
+	for _, shard := range s.listShards(baseline.Incomplete.Intersect(shards), 0) {
+		filled := baseline.FindGap(shard)
+		filled.Last = min(filled.Last, baseline.Epoch, inventory.Epoch, s.config.Ledger.ShardSummary(shard).LastAddedEpoch)
+		p.addParts(shard, filled, inventory.FindGap(shard))
+	}
+	return p
+}
+
+// isRetraction reports whether next withdraws a file, or a shard with files, that last claimed. It is true after an error.
+func (s *Service) isRetraction(last, next *attestation.Inventory) bool {
+	shardBits := s.config.Policy.ShardBits
+	if len(s.listShards(last.Shards.Subtract(next.Shards), 0)) > 0 {
+		return true
+	}
+	for shard := range next.Incomplete.Intersect(last.Shards).All() {
+		gap, lastGap := next.FindGap(shard), last.FindGap(shard)
+		if gap.First > last.Epoch || lastGap.Extend(gap) == lastGap {
+			continue
+		}
+		isWithdrawn := false
+		err := s.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
+			isWithdrawn = record.IsLive() && gap.Contains(record.AddedEpoch) && last.Covers(record.Object.ID, record.AddedEpoch, shardBits)
+			return !isWithdrawn
+		})
+		if isWithdrawn || err != nil {
+			return true
+		}
+	}
+	return slices.ContainsFunc(next.Missing, func(id content.ID) bool {
+		if last.IsMissing(id) {
+			return false
+		}
+		record, found, err := s.config.Ledger.LookupID(id)
+		return err != nil || (found && last.Covers(id, record.AddedEpoch, shardBits))
+	})
+}
