@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,6 +44,8 @@ type SourceFile struct {
 	ModifiedTime time.Time
 	// SHA256, if not zero, is the hash that the contents must have.
 	SHA256 Hash
+	// BLAKE3, if it and SHA256 are not zero, spares the call hashing the contents. The holders check both.
+	BLAKE3 Hash
 	// Open returns the contents. It is called several times, concurrently, and again after the upload.
 	// An error ends the publication, so Open can report a source that has changed.
 	Open func() (io.ReadCloser, error)
@@ -92,15 +97,23 @@ type PublishOptions struct {
 	// Restore uploads every unchanged file to the ranked holders that lack it. Without it, only
 	// a file of which fewer than two operators confirm an intact copy is uploaded again.
 	Restore bool
+	// Incremental makes each batch of new paths readable by itself, as for the first import of a whole archive.
+	// Replacements and deletions follow in one epoch.
+	Incremental bool
+	// MaxListedCount, if positive, limits each list of the result to that many changed files.
+	MaxListedCount int
 	// DryRun checks everything and changes nothing.
 	DryRun bool
-	// OnProgress is called, possibly concurrently, with the files and bytes that were just found saved.
+	// OnProgress is called with the files and bytes that were just found saved or staged.
 	OnProgress func(fileCount int, byteCount int64)
 }
 
 func (o PublishOptions) validate() error {
 	if o.Delete && o.Directory == "" {
 		return fmt.Errorf("%w: the option Delete needs the option Directory", ErrInvalidArgument)
+	}
+	if o.MaxListedCount < 0 {
+		return fmt.Errorf("%w: maxListedCount=%d must not be negative", ErrInvalidArgument, o.MaxListedCount)
 	}
 	if len(o.ExcludedPatterns) > changeset.MaxExclusionCount {
 		return fmt.Errorf("%w: patternCount=%d exceeds the limit of %d", ErrInvalidArgument, len(o.ExcludedPatterns), changeset.MaxExclusionCount)
@@ -127,6 +140,8 @@ type PublishResult struct {
 	Files []PublishedFile
 	// Deleted describes the last version of each extra path that was deleted.
 	Deleted []PublishedFile
+	// The counts include the files that MaxListedCount leaves out. RestoredCount is a part of UnchangedCount.
+	AddedCount, ReplacedCount, UnchangedCount, DeletedCount, RestoredCount int
 	// BaseURL, followed by an escaped path, is the permanent URL of a file or a directory in Epoch.
 	// Its host is the archive's address or, if there is none, a server. It is empty after a dry run.
 	BaseURL string
@@ -156,15 +171,35 @@ func (c *Client) NewPublisher(key Key) *Publisher {
 }
 
 // Publish saves files, and succeeds only when it has verified that its own publication is certified in an epoch
-// that holds every one. No change that an earlier call has abandoned can then undo it. Paths are checked before anything is sent. A large set is certified in batches, so
-// after an error some files may be saved: calling Publish again is harmless, and resumes.
-// Additions are certified first. Replacements and deletions are certified last, in one epoch if
-// one change set can hold them.
+// that holds every one. No change that an earlier call has abandoned can then undo it. Paths are checked before
+// any new file is sent. A reader sees all of the changes or none: a large set is certified in a [Stage], and takes
+// effect in one epoch. After an error, calling Publish again is harmless, and resumes.
 func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options PublishOptions) (PublishResult, error) {
+	result, err := publishSources(ctx, p, sortSourceFiles(files), options)
+	if err == nil && options.MaxListedCount == 0 {
+		outcomes := make([]PublishedFile, len(files))
+		for index, file := range files {
+			position, _ := slices.BinarySearchFunc(result.Files, file.Path, func(outcome PublishedFile, path string) int { return strings.Compare(outcome.Path, path) })
+			outcomes[index] = result.Files[position]
+		}
+		result.Files = outcomes
+	}
+	return result, err
+}
+
+// PublishSorted is [Publisher.Publish] for files in byte order of their paths. With MaxListedCount its memory does not grow
+// with their number. It iterates several times, and each time hashes the files that lack BLAKE3 or SHA256.
+func (p *Publisher) PublishSorted(ctx context.Context, files iter.Seq2[SourceFile, error], options PublishOptions) (PublishResult, error) {
+	return publishSources(ctx, p, func(yield func(*SourceFile, error) bool) {
+		files(func(file SourceFile, err error) bool { return yield(&file, err) })
+	}, options)
+}
+
+func publishSources(ctx context.Context, p *Publisher, files iter.Seq2[*SourceFile, error], options PublishOptions) (PublishResult, error) {
 	if err := options.validate(); err != nil {
 		return PublishResult{}, err
 	}
-	sources, err := validateSourcePaths(files)
+	sources, err := newSourceSet(files)
 	if err != nil {
 		return PublishResult{}, err
 	}
@@ -177,7 +212,7 @@ func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options Pub
 	attempt := &speculation{findStartEpoch: findStartEpoch, needsDirectory: !p.hasDirectory()}
 	polls.Go(func() { _, _ = findStartEpoch() })    // Later calls return its result.
 	polls.Go(func() { _, _ = p.getDirectory(ctx) }) // The upload repeats it after a failure.
-	plan := p.newPublication(sources, options)
+	plan := &publication{Publisher: p, options: options, sources: sources, progress: progressCounter{onProgress: options.OnProgress}}
 	if !attempt.planPublication(ctx, plan) {
 		if _, err := findStartEpoch(); err != nil {
 			return PublishResult{}, err
@@ -189,55 +224,60 @@ func (p *Publisher) Publish(ctx context.Context, files []SourceFile, options Pub
 	return plan.run(ctx)
 }
 
-// planFirst makes the first plan. No voter judges a dry run or a plan that fails, so those rest on an epoch that is proven fresh.
+// planFirst makes the first plan, and uploads the unchanged files that the holders have lost.
+// No voter judges a dry run or a plan that fails, so those rest on an epoch that is proven fresh.
 func (p *publication) planFirst(ctx context.Context) error {
-	err := p.planFromStart(ctx)
-	if ctx.Err() == nil && !errors.Is(err, ErrUnavailable) && (err != nil || p.options.DryRun) {
-		newest, refreshErr := retryUnavailable(ctx, p.Timeout, p.client.Refresh)
-		if refreshErr != nil {
-			return refreshErr
+	plan := func() error {
+		if p.restored.count = 0; p.options.MaxListedCount == 0 {
+			p.restored.isRestored = map[string]bool{}
 		}
-		if newest.Number > p.planEpoch {
-			err = p.planFromStart(ctx)
+		return p.planFromStart(ctx, func(ctx context.Context, window *batchWindow, part []*plannedFile) error {
+			if p.options.DryRun {
+				if err := p.checkPartForPurges(ctx, part); err != nil {
+					return err
+				}
+			}
+			return restoreFiles(ctx, p, window, selectFiles(part, func(file *plannedFile) bool { return !file.isPending }))
+		})
+	}
+	var err error
+	if !p.options.DryRun {
+		if err = plan(); err == nil || ctx.Err() != nil || errors.Is(err, ErrUnavailable) {
+			return err
 		}
 	}
-	if err != nil {
-		return err
+	newest, refreshErr := retryUnavailable(ctx, p.Timeout, p.client.Refresh)
+	if refreshErr != nil || (err != nil && newest.Number <= p.planEpoch) {
+		return cmp.Or(refreshErr, err)
 	}
-	return p.markRestoredFiles(ctx)
+	return plan()
 }
 
 // run executes the plan, unless it is a dry run, and describes it.
 func (p *publication) run(ctx context.Context) (PublishResult, error) {
-	result := PublishResult{Epoch: p.client.Epoch()}
 	if p.options.DryRun {
-		if err := p.checkPlanForPurges(ctx); err != nil {
-			return PublishResult{}, err
-		}
-	} else {
-		final, err := p.execute(ctx)
-		if err == nil {
-			err = checkSourceSizes(ctx, listItems(p.selectFiles(func(*plannedFile) bool { return true })))
-		}
-		if err == nil {
-			err = p.client.waitUntilVisible(ctx, final.certifiedEpoch.Load())
-		}
-		if err != nil {
-			return PublishResult{}, err
-		}
-		result.Epoch = p.client.findCertifiedEpoch(ctx, final)
-		result.BaseURL = fmt.Sprintf("%s/epochs/%d/files/", p.selectAddress(ctx, p.members), result.Epoch.Number)
+		return p.describeResult(p.client.Epoch()), nil
 	}
-	result.Files, result.Deleted = listOutcomes(p.files), listOutcomes(slices.Concat(p.deleted, p.deletions))
+	final, err := p.execute(ctx)
+	if err == nil && !p.summary.isLarge { // The sources of a stage are checked before its commit.
+		err = p.checkSources(ctx)
+	}
+	if err == nil {
+		err = p.client.waitUntilVisible(ctx, final.certifiedEpoch.Load())
+	}
+	if err != nil {
+		return PublishResult{}, err
+	}
+	result := p.describeResult(p.client.findCertifiedEpoch(ctx, final))
+	result.BaseURL = fmt.Sprintf("%s/epochs/%d/files/", p.selectAddress(ctx, p.members), result.Epoch.Number)
 	return result, nil
 }
 
-func listOutcomes(files []plannedFile) []PublishedFile {
-	outcomes := make([]PublishedFile, len(files))
-	for index, file := range files {
-		outcomes[index] = file.PublishedFile
-	}
-	return outcomes
+func (p *publication) describeResult(epoch Epoch) PublishResult {
+	result := p.summary.result
+	result.Epoch, result.RestoredCount = epoch, p.restored.count
+	result.Files, result.Deleted = listOutcomes(p.summary.listed, p.restored.isRestored), listOutcomes(p.summary.deleted, nil)
+	return result
 }
 
 // FetchSaveCertificate returns the contents of a save certificate file for files, which must be in the

@@ -49,23 +49,23 @@ func explainUploadFailure(ctx context.Context, items []upload.Item, err error) e
 	return err
 }
 
-// saveBatch hashes, uploads and certifies files, whose deletions come last. body has the other fields of their publication.
+// saveBatch hashes, uploads and certifies files. body has the other fields of their publication.
 func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body changeset.Publication) (*draft, error) {
 	if err := describeFiles(ctx, files); err != nil {
 		return nil, err
 	}
 	save := &batchSave{draft: draft{body: body}, substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
+	var deletions []changeset.Operation
 	for _, file := range files {
-		save.body.Operations = append(save.body.Operations, file.newOperation())
-		if file.Action != ActionDelete {
-			save.items = append(save.items, file.newItem())
+		if file.Action == ActionDelete {
+			deletions = append(deletions, file.newOperation())
+		} else {
+			save.body.Operations, save.items = append(save.body.Operations, file.newOperation()), append(save.items, file.newItem())
 		}
 	}
+	save.body.Operations = append(save.body.Operations, deletions...)
 	if err := p.saveItems(ctx, save); err != nil {
 		return nil, err
-	}
-	for _, file := range files {
-		file.isPending, file.isSaved = false, true
 	}
 	if len(save.items) > 0 && save.stamp.needsRecheck(save.newReceiptStamp()) {
 		if err := p.recheckItems(ctx, save.items, save.substitution); err != nil {
@@ -77,7 +77,7 @@ func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body 
 		// repairers ask them first. A failure leaves the items saved on the substitutes.
 		_ = p.replicateItems(ctx, substituted, save.substitution.Delay, upload.Batch.Replicate)
 	}
-	p.reportProgress(files...)
+	p.progress.addFiles(files)
 	return &save.draft, nil
 }
 

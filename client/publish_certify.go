@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -23,6 +24,8 @@ var errPlanOutdated = errors.New("another publisher changed a path after the pla
 type draft struct {
 	// body lacks the last valid epoch and the nonce until the first attempt.
 	body changeset.Publication
+	// extraTimeout is the time that the voters may need for it beyond the publisher's timeout.
+	extraTimeout time.Duration
 	// retryCount counts the attempts in which no server decided it.
 	retryCount atomic.Int64
 	// certifiedEpoch is set once a verified table has its row.
@@ -45,7 +48,7 @@ func (p *Publisher) certifyPublication(ctx context.Context, pending *draft, rece
 	files := changeset.SignPublication(p.key, c.archiveID, epoch, pending.body)
 	files.Receipts = receipts
 	return c.submitChange(ctx, changeset.Change{Files: files}, submitOptions{
-		timeout: p.Timeout, link: &p.uplink, retryCount: &pending.retryCount,
+		timeout: p.Timeout + pending.extraTimeout, link: &p.uplink, retryCount: &pending.retryCount,
 		verifier: &publicationVerifier{client: c, key: p.key, draft: pending, hash: files.HashPublication(), files: files},
 	})
 }
@@ -131,7 +134,27 @@ func (v *publicationVerifier) proveFence(ctx context.Context, baseEpoch uint64, 
 		return false, err
 	}
 	fence, err := changeset.DecodeFence(row)
-	return err == nil && fence.CoversPath(rejection.Path) && slices.Contains(changeset.ListPaths(v.draft.body.Operations), rejection.Path), err
+	if err != nil || !fence.CoversPath(rejection.Path) {
+		return false, err
+	}
+	operations, err := listOperationsAt(ctx, v, rejection.Path)
+	return len(operations) > 0, err
+}
+
+// listOperationsAt returns the operations with path that the publication has, or that it commits in the newest verified epoch.
+func listOperationsAt(ctx context.Context, v *publicationVerifier, path string) (operations []changeset.Operation, _ error) {
+	body := v.draft.body
+	if body.Stage == nil || body.Stage.Action != changeset.StageCommit {
+		return slices.DeleteFunc(slices.Clone(body.Operations), func(operation changeset.Operation) bool { return operation.Path != path }), nil
+	}
+	prefix := changeset.StageID{Publisher: v.key.Public(), Name: body.Stage.Name}.FormatOperationPrefix() + path + "\x00"
+	for operation, err := range scanRows(ctx, v.client, prefix, 0, changeset.ParseStagedOperation) {
+		if err != nil {
+			return nil, err
+		}
+		operations = append(operations, operation)
+	}
+	return operations, nil
 }
 
 // proveChange reports whether path contradicts a prior or the precondition in the newest verified epoch.
@@ -147,11 +170,13 @@ func (v *publicationVerifier) proveChange(ctx context.Context, path string) (boo
 		}
 		return proof.entries[0], nil
 	}
-	for _, operation := range v.draft.body.Operations {
-		if operation.Path == path {
-			if entry, err := findEntry(operation.LookupEpoch()); err != nil || !isPending(operation, entry) {
-				return err == nil, err
-			}
+	operations, err := listOperationsAt(ctx, v, path)
+	if err != nil {
+		return false, err
+	}
+	for _, operation := range operations {
+		if entry, err := findEntry(operation.LookupEpoch()); err != nil || !isPending(operation, entry) {
+			return err == nil, err
 		}
 	}
 	precondition := v.draft.body.Precondition

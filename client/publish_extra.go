@@ -4,25 +4,36 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path"
-	"slices"
+	"iter"
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
-// maxNamedPathCount bounds the paths in the text of an [ExtraPathsError].
-const maxNamedPathCount = 20
+const (
+	// maxNamedPathCount bounds the paths in the text of an [ExtraPathsError], and maxExtraPathCount those in its list.
+	maxNamedPathCount = 20
+	maxExtraPathCount = 10_000
+)
 
 // ExtraPathsError reports the paths under PublishOptions.Directory that the published files lack.
-type ExtraPathsError struct{ Paths []string }
+type ExtraPathsError struct {
+	// Paths holds the first 10,000 of them, and Count is their number.
+	Paths []string
+	Count int
+}
+
+func (e *ExtraPathsError) addPath(path string) {
+	if e.Count++; e.Count <= maxExtraPathCount {
+		e.Paths = append(e.Paths, path)
+	}
+}
 
 // Error names the first paths.
 func (e *ExtraPathsError) Error() string {
 	names := fmt.Sprintf("%q", e.Paths[:min(len(e.Paths), maxNamedPathCount)])
-	if omittedCount := len(e.Paths) - maxNamedPathCount; omittedCount > 0 {
+	if omittedCount := e.Count - maxNamedPathCount; omittedCount > 0 {
 		names += fmt.Sprintf(" and %d more", omittedCount)
 	}
 	return fmt.Sprintf("%v: the archive has paths that the source lacks: %s; pass --delete to delete them, or --keep-extra to keep them", ErrConflict, names)
@@ -31,76 +42,58 @@ func (e *ExtraPathsError) Error() string {
 // Unwrap returns [ErrConflict].
 func (e *ExtraPathsError) Unwrap() error { return ErrConflict }
 
-// planDeletions finds the extra paths of the directory, in byte order.
-func (p *publication) planDeletions(ctx context.Context) (err error) {
-	p.deleted = append(p.deleted, slices.DeleteFunc(p.deletions, func(file plannedFile) bool { return !file.isSaved })...)
-	if p.deletions = nil; p.options.Directory == "" || p.planEpoch == 0 {
-		return nil
-	}
-	if p.deletions, err = retryUnavailable(ctx, p.Timeout, p.listExtraFiles); err != nil {
-		return err
-	}
-	for _, file := range p.deletions {
-		if file.prior.AddedEpoch > p.startEpoch {
-			return newChangedPathError(file.Path, file.prior.AddedEpoch)
-		}
-	}
-	if p.options.Delete || len(p.deletions) == 0 {
-		return nil
-	}
-	extra := &ExtraPathsError{}
-	for _, file := range p.deletions {
-		extra.Paths = append(extra.Paths, file.Path)
-	}
-	return extra
+// getDirectory returns the Directory of options that are valid, which is "" for the root.
+func (o PublishOptions) getDirectory() string {
+	directory, _ := parseDirectory(o.Directory)
+	return directory
 }
 
-// listExtraFiles scans the manifest itself, since [Client.Walk] would ask for a proof of freshness.
-func (p *publication) listExtraFiles(ctx context.Context) (extra []plannedFile, _ error) {
-	directory, _ := parseDirectory(p.options.Directory) // Publish has checked it.
-	var conflict error
-	err := p.client.scanManifest(ctx, protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(directory)}, AsOf: p.planEpoch}, func(entry manifest.Entry) bool {
-		switch object := entry.Object; {
-		case p.sources.isFile[entry.Path]:
-		case p.options.isExcluded(entry.Path):
-			for parent := path.Dir(entry.Path); parent != "."; parent = path.Dir(parent) {
-				if p.sources.isFile[parent] {
-					conflict = fmt.Errorf("%w, since %q is excluded and therefore kept", newKindConflictError(parent), entry.Path)
-				}
+func (o PublishOptions) isInDirectory(path string) bool {
+	return o.Directory != "" && strings.HasPrefix(path, manifest.FormatPrefix(o.getDirectory()))
+}
+
+// mayBeExtra reports whether path is extra if the source lacks it.
+func (o PublishOptions) mayBeExtra(path string) bool {
+	return o.isInDirectory(path) && !o.isExcluded(path)
+}
+
+// mergeExtraFiles calls visit with each source file and each extra path of the plan's epoch, in byte order.
+func mergeExtraFiles(ctx context.Context, p *publication, visit func(*plannedFile) error) error {
+	nextEntry, stop := iter.Pull2(newSequence(func(yield func(manifest.Entry) bool) error {
+		if p.options.Directory == "" || p.planEpoch == 0 {
+			return nil
+		}
+		return p.scanPlannedFiles(ctx, manifest.FormatPrefix(p.options.getDirectory()), yield)
+	}))
+	defer stop()
+	var sourcePaths manifest.FileStack
+	entry, scanErr, hasEntry := nextEntry()
+	visitUpTo := func(sourcePath string) (err error) {
+		for ; err == nil && scanErr == nil && hasEntry && entry.Path <= sourcePath; entry, scanErr, hasEntry = nextEntry() {
+			switch object := entry.Object; {
+			case entry.Path == sourcePath:
+			case !p.options.isExcluded(entry.Path):
+				err = visit(&plannedFile{
+					PublishedFile: &PublishedFile{Path: entry.Path, Action: ActionDelete, Size: object.Size, BLAKE3: object.ID, SHA256: object.SHA256},
+					prior:         changeset.Version{AddedEpoch: entry.AddedEpoch},
+				})
+			case sourcePaths.FindFileAbove(entry.Path) != "":
+				err = fmt.Errorf("%w, since %q is excluded and therefore kept", newKindConflictError(sourcePaths.FindFileAbove(entry.Path)), entry.Path)
 			}
-		default:
-			extra = append(extra, plannedFile{
-				PublishedFile: PublishedFile{Path: entry.Path, Action: ActionDelete, Size: object.Size, BLAKE3: object.ID, SHA256: object.SHA256},
-				prior:         changeset.Version{AddedEpoch: entry.AddedEpoch}, isPending: true,
-			})
 		}
-		return conflict == nil
-	})
-	return extra, cmp.Or(err, conflict)
-}
-
-// findDeletionFrom returns the first path to delete that is not before start, or "".
-func (p *publication) findDeletionFrom(start string) string {
-	index, _ := slices.BinarySearchFunc(p.deletions, start, func(file plannedFile, target string) int { return strings.Compare(file.Path, target) })
-	if index == len(p.deletions) {
-		return ""
+		return cmp.Or(err, scanErr)
 	}
-	return p.deletions[index].Path
-}
-
-func (p *publication) isDeleted(filePath string) bool {
-	return p.findDeletionFrom(filePath) == filePath
-}
-
-// isBlockedByDeletion reports whether a path to delete is under filePath or above it.
-func (p *publication) isBlockedByDeletion(filePath string) bool {
-	if len(p.deletions) == 0 {
-		return false
-	}
-	for parent := path.Dir(filePath); parent != "."; parent = path.Dir(parent) {
-		if p.isDeleted(parent) {
-			return true
+	for source, err := range p.sources.files {
+		if err == nil {
+			err = visitUpTo(source.Path)
+		}
+		if err == nil {
+			sourcePaths.PushFile(source.Path)
+			err = visit(newPlannedFile(source))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return strings.HasPrefix(p.findDeletionFrom(filePath+"/"), filePath+"/")
+	return visitUpTo("\xff") // No path has this byte.
 }

@@ -2,32 +2,63 @@ package client
 
 import (
 	"context"
+	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
-// markRestoredFiles sets Restored on the unchanged files of which the holders confirm no intact
-// copies, or on all unchanged files with the option Restore. Attestations lag behind a loss.
-func (p *publication) markRestoredFiles(ctx context.Context) error {
-	unchanged := p.selectFiles(func(file *plannedFile) bool { return file.Action == ActionUnchanged })
-	for _, file := range unchanged {
-		file.Restored = true
-	}
-	if p.options.Restore {
-		return nil
-	}
-	batches := splitBatches(unchanged, streamingLimits, measureFile)
-	return runBatches(ctx, len(batches), p.Timeout/4, func(ctx context.Context, batchIndex int) error {
-		batch, err := p.prepareUpload(ctx, listItems(batches[batchIndex]))
-		if err != nil {
-			return err
+// restoredSet records the unchanged files that a call uploads again. It is safe for concurrent use.
+type restoredSet struct {
+	mutex sync.Mutex
+	count int
+	// isRestored is by path, and nil unless the result lists every file.
+	isRestored map[string]bool
+}
+
+func (s *restoredSet) addFiles(files []*plannedFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range files {
+		if file.Action != ActionUnchanged {
+			continue
 		}
-		isUnconfirmed, err := batch.FindUnconfirmed(ctx)
-		for index, file := range batches[batchIndex] {
-			file.Restored = isUnconfirmed[index]
+		if s.count++; s.isRestored != nil {
+			s.isRestored[file.Path] = true
+		}
+	}
+}
+
+// restoreFiles starts to upload those of files, which are certified, of which the holders confirm no intact
+// copies, or all with the option Restore. Attestations lag behind a loss. A dry run only records them.
+func restoreFiles(ctx context.Context, p *publication, window *batchWindow, files []*plannedFile) error {
+	return startBatches(ctx, window, files, measureFile, func(batch []*plannedFile) (err error) {
+		lost := batch
+		if !p.options.Restore {
+			lost, err = selectUnconfirmed(ctx, p, batch)
+		}
+		if items := listItems(lost); err == nil && len(lost) > 0 && !p.options.DryRun {
+			err = explainUploadFailure(ctx, items, p.replicateItems(ctx, items, p.Timeout, upload.Batch.Restore))
+		}
+		if err == nil {
+			p.restored.addFiles(lost)
+			p.progress.addFiles(batch)
 		}
 		return err
 	})
+}
+
+func selectUnconfirmed(ctx context.Context, p *publication, files []*plannedFile) (unconfirmed []*plannedFile, _ error) {
+	batch, err := p.prepareUpload(ctx, listItems(files))
+	if err != nil {
+		return nil, err
+	}
+	isUnconfirmed, err := batch.FindUnconfirmed(ctx)
+	for index, file := range files {
+		if isUnconfirmed[index] {
+			unconfirmed = append(unconfirmed, file)
+		}
+	}
+	return unconfirmed, err
 }
 
 func listItems(files []*plannedFile) []upload.Item {
@@ -36,17 +67,4 @@ func listItems(files []*plannedFile) []upload.Item {
 		items[index] = file.newItem()
 	}
 	return items
-}
-
-// restoreFiles uploads the files that markRestoredFiles has marked to the ranked holders that lack them.
-func (p *publication) restoreFiles(ctx context.Context) error {
-	batches := splitBatches(p.selectFiles(func(file *plannedFile) bool { return file.Restored }), streamingLimits, measureFile)
-	return runBatches(ctx, len(batches), p.Timeout/4, func(ctx context.Context, index int) error {
-		items := listItems(batches[index])
-		err := explainUploadFailure(ctx, items, p.replicateItems(ctx, items, p.Timeout, upload.Batch.Restore))
-		if err == nil {
-			p.reportProgress(batches[index]...)
-		}
-		return err
-	})
 }

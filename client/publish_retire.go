@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -173,7 +174,7 @@ func (p *Publisher) checkNotDirectory(ctx context.Context, path string, epoch ui
 
 // Retire makes versions that [Publisher.PlanRetirement] returned unreadable, and returns a certified
 // epoch in which all are retired. A live version that has been replaced since is an [ErrConflict].
-// A large set is certified in batches.
+// A reader sees all of them retired or none: a large set is certified in a [Stage].
 func (p *Publisher) Retire(ctx context.Context, files []File, reason string) (Epoch, error) {
 	if err := manifest.ValidateReason(reason); err != nil || reason == "" {
 		return Epoch{}, errors.Join(fmt.Errorf("%w: a retirement needs a reason", ErrInvalidArgument), err)
@@ -181,14 +182,14 @@ func (p *Publisher) Retire(ctx context.Context, files []File, reason string) (Ep
 	if _, err := p.fetchAuthorizedMembership(ctx, listFilePaths(files)...); err != nil {
 		return Epoch{}, err
 	}
-	measure := func(file File) (int, int64) { return maxDeletionBytes + len(file.Path) + len(reason), 0 }
-	for _, batch := range splitBatches(files, streamingLimits, measure) {
-		err := p.changeVersions(ctx, changeset.Retire, batch, func(pending []File) error {
-			var body changeset.Publication
-			for _, file := range pending {
-				body.Operations = append(body.Operations, changeset.Operation{Kind: changeset.Retire, Path: file.Path, Prior: file.version(), Reason: reason})
+	sorted := slices.SortedFunc(slices.Values(files), func(left, right File) int { return left.key().Compare(right.key()) })
+	if len(sorted) > 0 {
+		err := p.changeVersions(ctx, changeset.Retire, sorted, func(pending []File) error {
+			operations := make([]changeset.Operation, len(pending))
+			for index, file := range pending {
+				operations[index] = changeset.Operation{Kind: changeset.Retire, Path: file.Path, Prior: file.version(), Reason: reason}
 			}
-			return p.certifyPublication(ctx, &draft{body: body}, nil)
+			return certifyOperations(ctx, p, "retire from "+sorted[0].Path, operations)
 		})
 		if err != nil {
 			return Epoch{}, err

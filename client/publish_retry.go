@@ -8,6 +8,8 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
@@ -66,14 +68,36 @@ func retryOutdatedPlan(timeout time.Duration, attempt func() error) error {
 	return err
 }
 
-// lookupNewestPaths looks up paths in a recent manifest, and retries while no server answers.
-func (p *publication) lookupNewestPaths(ctx context.Context, paths []string) (pathProof, error) {
+// lookupPlannedPaths looks up paths as of the plan's epoch in a recent manifest, and retries while no server answers.
+func (p *publication) lookupPlannedPaths(ctx context.Context, paths []string) (pathProof, error) {
 	return retryUnavailable(ctx, p.Timeout, func(ctx context.Context) (pathProof, error) {
 		if p.speculation == nil {
 			if _, err := p.poller.pollEpoch(ctx, p.client, maxPlanningEpochAge); err != nil {
 				return pathProof{}, err
 			}
 		}
-		return p.client.lookupPaths(ctx, p.client.checkpoint().Header, paths, 0)
+		return p.client.lookupPaths(ctx, p.client.checkpoint().Header, paths, p.planEpoch)
 	})
+}
+
+// scanPlannedFiles visits the files with prefix in the plan's epoch, and retries while no server answers.
+// Unlike [Client.Walk] it asks for no proof of freshness.
+func (p *publication) scanPlannedFiles(ctx context.Context, prefix string, visit func(manifest.Entry) bool) error {
+	for scan := (protocol.Scan{Prefix: prefix}); ; {
+		// Progress restarts the timeout, since visit may take hours.
+		isDone, err := retryUnavailable(ctx, p.Timeout, func(ctx context.Context) (bool, error) {
+			isAdvanced := false
+			err := p.client.scanManifest(ctx, protocol.Query{Scan: new(scan), AsOf: p.planEpoch}, func(entry manifest.Entry) bool {
+				scan.AfterPath, scan.AfterAddedEpoch, isAdvanced = entry.Path, entry.AddedEpoch, true
+				return visit(entry)
+			})
+			if isAdvanced && errors.Is(err, ErrUnavailable) {
+				return false, nil
+			}
+			return true, err
+		})
+		if isDone || err != nil {
+			return err
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,22 +30,25 @@ type speculation struct {
 // maxSpeculativeBytes bounds the uploads that a false answer can waste.
 const maxSpeculativeBytes = 16 << 20
 
-func (s sourceSet) isSmall() bool {
-	var byteCount int64
-	for _, file := range s.files {
-		byteCount += file.Size
+// listQueryPaths returns the paths of the files and then those of their directories, or nil unless the set is small.
+func (s sourceSet) listQueryPaths() (paths []string) {
+	for _, file := range s.first {
+		paths = append(paths, file.Path)
 	}
-	return len(s.files) > 0 && len(s.files)+len(s.directories) <= protocol.MaxQueryPathCount && byteCount <= maxSpeculativeBytes
+	if paths = append(paths, listDirectories(paths)...); len(paths) > protocol.MaxQueryPathCount || s.byteCount > maxSpeculativeBytes {
+		return nil
+	}
+	return paths
 }
 
 // planPublication reports whether it has made a plan for p in which every file changes. No answer of one server is an error.
 func (s *speculation) planPublication(ctx context.Context, p *publication) bool {
 	options := p.options
-	if !p.sources.isSmall() || options.Directory != "" || options.DryRun || options.AllowPurged || !s.askNearestServer(ctx, p.client, p.sources) {
+	if p.sources.listQueryPaths() == nil || options.Directory != "" || options.DryRun || options.AllowPurged || !s.askNearestServer(ctx, p.client, p.sources) {
 		return false
 	}
 	p.speculation = s
-	if p.planFromStart(ctx) != nil || slices.ContainsFunc(p.files, func(file plannedFile) bool { return !file.isPending }) {
+	if p.planFromStart(ctx, nil) != nil || p.summary.result.UnchangedCount > 0 {
 		p.speculation = nil
 	}
 	return p.speculation != nil
@@ -56,10 +58,7 @@ func (s *speculation) planPublication(ctx context.Context, p *publication) bool 
 // whether the answer is recent, and shows no path whose file would have to be hashed to find it unchanged.
 func (s *speculation) askNearestServer(ctx context.Context, c *Client, sources sourceSet) bool {
 	query := protocol.Query{Newest: true, WithMembership: c.members.Load() == c.genesis.Members, WithDirectory: s.needsDirectory}
-	for _, file := range sources.files {
-		query.Paths = append(query.Paths, file.Path)
-	}
-	query.Paths = append(query.Paths, sources.directories...)
+	query.Paths = sources.listQueryPaths()
 	pending := c.prepareQuery(query, c.checkpoint(), nil)
 	result, err := askFirst(ctx, c, askPlan{isSmall: true}, func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) })
 	if err != nil || c.isStale(result.header) {
@@ -78,8 +77,8 @@ func (s *speculation) askNearestServer(ctx context.Context, c *Client, sources s
 		}
 		s.directory.Store(&directory)
 	}
-	for index, entry := range result.trace.Entries[:min(len(result.trace.Entries), len(sources.files))] {
-		if changeset.VersionOf(entry).IsLive() && entry.Object.Size == sources.files[index].Size {
+	for index, entry := range result.trace.Entries[:min(len(result.trace.Entries), sources.fileCount)] {
+		if changeset.VersionOf(entry).IsLive() && entry.Object.Size == sources.first[index].Size {
 			return false
 		}
 	}

@@ -11,6 +11,20 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
+// checkSources is checkSourceSizes for every source file.
+func (p *publication) checkSources(ctx context.Context) error {
+	batches := newBatcher(partLimits, measureFile, func(files []*plannedFile) error { return checkSourceSizes(ctx, listItems(files)) })
+	for source, err := range p.sources.files {
+		if err == nil {
+			err = batches.addItem(newPlannedFile(source))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return batches.flush()
+}
+
 // checkSourceSizes opens the source of each item again, and checks its size if it can seek.
 func checkSourceSizes(ctx context.Context, items []upload.Item) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -44,12 +58,12 @@ func checkSourceSize(item upload.Item) error {
 	return nil
 }
 
-// checkPlanForPurges makes, for a dry run, the check that the holders make of an upload.
-func (p *publication) checkPlanForPurges(ctx context.Context) error {
+// checkPartForPurges makes, for a dry run, the check that the holders make of an upload.
+func (p *publication) checkPartForPurges(ctx context.Context, part []*plannedFile) error {
 	if p.options.AllowPurged {
 		return nil
 	}
-	changed := p.selectFiles(func(file *plannedFile) bool { return file.Action != ActionUnchanged })
+	changed := selectFiles(part, func(file *plannedFile) bool { return file.isPending && file.source != nil })
 	if err := describeFiles(ctx, changed); err != nil {
 		return err
 	}

@@ -9,6 +9,15 @@ import (
 	"time"
 )
 
+func runCountedBatches(ctx context.Context, batchCount int, period time.Duration, save func(context.Context, int) error) error {
+	return runBatches(ctx, period, func(ctx context.Context, window *batchWindow) (err error) {
+		for index := 0; index < batchCount && err == nil; index++ {
+			err = window.startBatch(ctx, func() error { return save(ctx, index) })
+		}
+		return err
+	})
+}
+
 func TestBatchWindowGrowsOnlyOnAFastMesh(t *testing.T) {
 	const period, batchCount = 10 * time.Second, 60
 	// The mesh certifies one batch in each interval.
@@ -16,7 +25,7 @@ func TestBatchWindowGrowsOnlyOnAFastMesh(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var mutex sync.Mutex
 			runningCount, peakCount, savedCount, mesh := 0, 0, 0, make(chan struct{}, 1)
-			err := runBatches(t.Context(), batchCount, period, func(context.Context, int) error {
+			err := runCountedBatches(t.Context(), batchCount, period, func(context.Context, int) error {
 				mutex.Lock()
 				runningCount++
 				peakCount = max(peakCount, runningCount)
@@ -38,7 +47,7 @@ func TestBatchWindowGrowsOnlyOnAFastMesh(t *testing.T) {
 
 func TestRunBatchesReturnsTheFirstError(t *testing.T) {
 	expected := errors.New("the batch failed")
-	actual := runBatches(t.Context(), 100, time.Second, func(ctx context.Context, index int) error {
+	actual := runCountedBatches(t.Context(), 100, time.Second, func(ctx context.Context, index int) error {
 		if index == 1 {
 			return expected
 		}

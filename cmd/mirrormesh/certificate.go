@@ -73,10 +73,15 @@ func verifyCertificateFile(command *cobra.Command, global *globalOptions, path s
 
 // printSample prints one indented line for each of the first items, and the count of the others.
 func printSample[T any](output io.Writer, items []T, formatItem func(T) string) {
+	printSampleOf(output, items, len(items), formatItem)
+}
+
+// printSampleOf is printSample for the first items of totalCount.
+func printSampleOf[T any](output io.Writer, items []T, totalCount int, formatItem func(T) string) {
 	for _, item := range items[:min(len(items), maxPrintedFileCount)] {
 		printLine(output, "  %s", formatItem(item))
 	}
-	if len(items) > maxPrintedFileCount {
-		printLine(output, "  and %d more; --json lists all", len(items)-maxPrintedFileCount)
+	if totalCount > maxPrintedFileCount {
+		printLine(output, "  and %d more; --json lists all", totalCount-maxPrintedFileCount)
 	}
 }

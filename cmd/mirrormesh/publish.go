@@ -52,7 +52,7 @@ type publishFlags struct {
 	publisherFlags
 	archivePath, certificateFile, checksumList string
 	replace, delete, keepExtra, restore        bool
-	isBag, skipSpecial                         bool
+	isBag, skipSpecial, isIncremental          bool
 	allowPurged, allowPrivateKeys              bool
 	filter                                     source.Filter
 }
@@ -63,7 +63,7 @@ func newPublishCommand(global *globalOptions) *cobra.Command {
 		Use:   "publish SOURCE --as PATH --key FILE",
 		Short: "Save a file or a directory tree in the archive",
 		Long: `Save a file or a directory tree in the archive. The exit code is 0 only when all of it is
-certified. Repeating the command is harmless, and resumes.
+certified. Readers see all of its changes or none. Repeating the command is harmless, and resumes.
 
 A replaced or deleted version stays readable by epoch and by hash until it is retired. If the
 directory in the archive has paths that SOURCE lacks, --replace needs --delete or --keep-extra.
@@ -89,6 +89,7 @@ Version-control directories are left out, and a file with a PEM private key is r
 	command.Flags().BoolVar(&flags.allowPrivateKeys, "allow-private-keys", false, "publish private keys, except those of this archive")
 	command.Flags().BoolVar(&flags.allowPurged, "allow-purged", false, "publish content that the admins have purged")
 	command.Flags().BoolVar(&flags.restore, "restore", false, "upload every unchanged file to each ranked holder that lacks it")
+	command.Flags().BoolVar(&flags.isIncremental, "incremental", false, "let readers see each batch of new files at once, as for the first import of a whole archive")
 	command.Flags().StringVar(&flags.certificateFile, "certificate", "", "write the save certificate to `FILE`")
 	command.Flags().StringVar(&flags.checksumList, "checksums", "", "publish the files that this sha256sum `LIST` names, after checking them")
 	command.Flags().BoolVar(&flags.isBag, "bag", false, "SOURCE is a BagIt bag: validate it first")
@@ -103,7 +104,7 @@ Version-control directories are left out, and a file with a PEM private key is r
 
 // newOptions makes the source the whole of its directory if it may replace or delete files there.
 func (f publishFlags) newOptions(tree *source.Tree) (client.PublishOptions, error) {
-	options := client.PublishOptions{Replace: f.replace, Delete: f.delete, Restore: f.restore, AllowPurged: f.allowPurged, DryRun: f.dryRun}
+	options := client.PublishOptions{Replace: f.replace, Delete: f.delete, Restore: f.restore, Incremental: f.isIncremental, AllowPurged: f.allowPurged, DryRun: f.dryRun}
 	if tree.IsSingleFile && f.delete {
 		return options, newUsageError("--delete needs a directory as SOURCE")
 	}
@@ -147,7 +148,7 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	for _, name := range tree.VersionControl {
 		printLine(command.ErrOrStderr(), "left out the version-control data %q", name)
 	}
-	if len(tree.Files) == 0 {
+	if tree.FileCount == 0 {
 		return fmt.Errorf("%s has no file to publish; the archive does not record empty directories", sourcePath)
 	}
 	options, err := flags.newOptions(tree)
@@ -157,16 +158,18 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if err := flags.checkSourceKeys(ctx, archive, tree); err != nil {
 		return err
 	}
-	meter := startProgress(command.ErrOrStderr(), "saved")
-	for _, file := range tree.Files {
-		meter.totalFileCount.Add(1)
-		meter.totalByteCount.Add(file.Size)
+	if !global.json && (flags.certificateFile == "" || flags.dryRun) { // Only those name every file.
+		options.MaxListedCount = maxPrintedFileCount
 	}
+	files := listSourceFiles(tree, sourcePath, flags.archivePath)
+	meter := startProgress(command.ErrOrStderr(), "saved")
+	meter.totalFileCount.Store(tree.FileCount)
+	meter.totalByteCount.Store(tree.ByteCount)
 	options.OnProgress = func(fileCount int, byteCount int64) {
 		meter.doneFileCount.Add(int64(fileCount))
 		meter.doneByteCount.Add(byteCount)
 	}
-	result, err := publisher.Publish(ctx, listSourceFiles(tree, sourcePath, flags.archivePath), options)
+	result, err := publisher.PublishSorted(ctx, files, options)
 	meter.stop()
 	if err != nil {
 		return err
@@ -190,29 +193,17 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	}
 	publishedPath := formatDirectoryPrefix(flags.archivePath)
 	if tree.IsSingleFile {
-		publishedPath = result.Files[0].Path
+		files(func(file client.SourceFile, _ error) bool { publishedPath = file.Path; return false })
 	}
 	return printPublication(command, global, result, publishedPath, flags.dryRun, meter.totalByteCount.Load())
 }
 
 func printPublication(command *cobra.Command, global *globalOptions, result client.PublishResult, publishedPath string, isDryRun bool, byteCount int64) error {
-	counts := map[client.Action]int{}
-	var changed []client.PublishedFile
-	restoredCount := 0
-	for _, file := range slices.Concat(result.Files, result.Deleted) {
-		if file.Restored {
-			restoredCount++
-		}
-		counts[file.Action]++
-		if file.Action != client.ActionUnchanged {
-			changed = append(changed, file)
-		}
-	}
 	summary := map[string]any{
 		"epoch": result.Epoch.Number, "manifest_root": result.Epoch.ManifestRoot, "dry_run": isDryRun,
-		"file_count": len(result.Files), "byte_count": byteCount, "files": result.Files, "restored_count": restoredCount,
-		"added_count": counts[client.ActionAdd], "replaced_count": counts[client.ActionReplace], "unchanged_count": counts[client.ActionUnchanged],
-		"deleted_count": len(result.Deleted), "deleted": result.Deleted,
+		"file_count": len(result.Files), "byte_count": byteCount, "files": result.Files, "restored_count": result.RestoredCount,
+		"added_count": result.AddedCount, "replaced_count": result.ReplacedCount, "unchanged_count": result.UnchangedCount,
+		"deleted_count": result.DeletedCount, "deleted": result.Deleted,
 	}
 	epochLine := fmt.Sprintf("Epoch %d, manifest root %s", result.Epoch.Number, result.Epoch.ManifestRoot)
 	if result.Epoch.Time.IsZero() {
@@ -224,18 +215,18 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 	}
 	return global.printResult(command, summary, func(output io.Writer) {
 		totals := fmt.Sprintf("%d added, %d replaced, %d unchanged (%s)",
-			counts[client.ActionAdd], counts[client.ActionReplace], counts[client.ActionUnchanged], formatBytes(byteCount))
-		if len(result.Deleted) > 0 {
-			totals += fmt.Sprintf("; %d deleted", len(result.Deleted))
+			result.AddedCount, result.ReplacedCount, result.UnchangedCount, formatBytes(byteCount))
+		if result.DeletedCount > 0 {
+			totals += fmt.Sprintf("; %d deleted", result.DeletedCount)
 		}
-		if restoredCount > 0 {
-			totals += fmt.Sprintf("; %d unchanged offered to the holders again", restoredCount)
+		if result.RestoredCount > 0 {
+			totals += fmt.Sprintf("; %d unchanged offered to the holders again", result.RestoredCount)
 		}
 		if !isDryRun {
 			printLine(output, "Saved: %s\n%s\nThis version: %s", totals, epochLine, summary["url"])
 			return
 		}
 		printLine(output, "Dry run: %s", totals)
-		printSample(output, changed, func(file client.PublishedFile) string { return string(file.Action) + "\t" + escapeText(file.Path) })
+		printSampleOf(output, slices.Concat(result.Files, result.Deleted), result.AddedCount+result.ReplacedCount+result.DeletedCount, func(file client.PublishedFile) string { return string(file.Action) + "\t" + escapeText(file.Path) })
 	})
 }

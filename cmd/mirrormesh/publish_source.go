@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,12 +33,14 @@ func (f publishFlags) openSource(ctx context.Context, path string) (tree *source
 	if err != nil {
 		return nil, err
 	}
-	for _, file := range tree.ApplyFilter(f.filter) {
-		if f.isBag && file.IsListed {
-			return nil, errors.Join(fmt.Errorf("the bag lists the version-control file %q; remove it from the bag, or pass --include-vcs", file.Name), tree.Close())
-		}
+	listedName, err := tree.ApplyFilter(f.filter)
+	if f.isBag && listedName != "" {
+		err = fmt.Errorf("the bag lists the version-control file %q; remove it from the bag, or pass --include-vcs", listedName)
 	}
-	if err := tree.CheckLinkTargets(f.filter); err != nil {
+	if err == nil {
+		err = tree.CheckLinkTargets(f.filter)
+	}
+	if err != nil {
 		return nil, errors.Join(err, tree.Close())
 	}
 	return tree, nil
@@ -51,23 +54,23 @@ func formatDirectoryPrefix(directory string) string {
 	return strings.TrimSuffix(directory, "/") + "/"
 }
 
-func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) []client.SourceFile {
-	prefix := formatDirectoryPrefix(archivePath)
-	files := make([]client.SourceFile, len(tree.Files))
-	for index, file := range tree.Files {
-		files[index] = client.SourceFile{
-			Path: prefix + file.Name, Size: file.Size, ModifiedTime: file.ModifiedTime, SHA256: file.SHA256,
-			Open: func() (io.ReadCloser, error) { return tree.OpenUnchanged(file) },
+// listSourceFiles yields the files of tree in byte order of their paths.
+func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) iter.Seq2[client.SourceFile, error] {
+	return func(yield func(client.SourceFile, error) bool) {
+		prefix := formatDirectoryPrefix(archivePath)
+		for file, err := range tree.ListFiles() {
+			path := prefix + file.Name
+			if tree.IsSingleFile { // For a symbolic link, the tree has the name of the target.
+				if path = archivePath; strings.HasSuffix(archivePath, "/") {
+					path = prefix + filepath.Base(sourcePath)
+				}
+			}
+			open := func() (io.ReadCloser, error) { return tree.OpenUnchanged(file) }
+			if !yield(client.SourceFile{Path: path, Size: file.Size, ModifiedTime: file.GetModifiedTime(), BLAKE3: file.BLAKE3, SHA256: file.SHA256, Open: open}, err) {
+				return
+			}
 		}
 	}
-	if tree.IsSingleFile {
-		// For a symbolic link, the tree has the name of the target.
-		files[0].Path = archivePath
-		if strings.HasSuffix(archivePath, "/") {
-			files[0].Path = prefix + filepath.Base(sourcePath)
-		}
-	}
-	return files
 }
 
 // checkSourceKeys refuses a tree with a private key, since nothing undoes a publication.

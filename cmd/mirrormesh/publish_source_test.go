@@ -60,10 +60,14 @@ func TestSourceThatIsRewrittenAfterTheListingCannotBeOpened(t *testing.T) {
 	f.checkNoError(err)
 	defer func() { f.checkNoError(tree.Close()) }()
 	f.writeSourceFiles(map[string]string{"source/data": "DATA"})
-	f.checkNoError(os.Chtimes("source/data", time.Time{}, tree.Files[0].ModifiedTime.Add(time.Minute)))
-	if _, err := listSourceFiles(tree, "source", "new")[0].Open(); err == nil || !strings.Contains(err.Error(), `"data" changed`) {
-		t.Errorf("Open = %v, expected an error that names the changed file", err)
+	f.checkNoError(os.Chtimes("source/data", time.Time{}, time.Now().Add(time.Minute)))
+	for file, err := range listSourceFiles(tree, "source", "new") {
+		f.checkNoError(err)
+		if _, err := file.Open(); err != nil && strings.Contains(err.Error(), `"data" changed`) {
+			return
+		}
 	}
+	t.Error("no Open failed with an error that names the changed file")
 }
 
 func TestChecksumListRefusesALinkToAnExcludedFile(t *testing.T) {

@@ -45,7 +45,7 @@ func TestBagAndChecksumsValidateAgainstTheFiles(t *testing.T) {
 	listPath := filepath.Join(t.TempDir(), "SHA256SUMS")
 	requireSuccess(t, listing.WriteChecksums(&list))
 	requireSuccess(t, os.WriteFile(listPath, list.Bytes(), 0o644))
-	if tree, err := source.OpenChecksumList(t.Context(), filepath.Join(bag, "data"), listPath); err != nil || len(tree.Files) != len(awkwardNames) {
+	if tree, err := source.OpenChecksumList(t.Context(), filepath.Join(bag, "data"), listPath); err != nil || int(tree.FileCount) != len(awkwardNames) {
 		t.Errorf("OpenChecksumList = %v, %v", tree, err)
 	}
 }

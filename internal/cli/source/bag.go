@@ -1,9 +1,11 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,24 +19,28 @@ import (
 const payloadPrefix = "data/"
 
 var (
-	versionLinePattern  = regexp.MustCompile(`^BagIt-Version: (0\.9[3-7]|1\.0)[ \t]*$`)
-	encodingLinePattern = regexp.MustCompile(`^Tag-File-Character-Encoding: (\S+)[ \t]*$`)
-	manifestNamePattern = regexp.MustCompile(`^(tag)?manifest-([^/]+)\.txt$`)
-	manifestLinePattern = regexp.MustCompile(`^(\S+)[ \t]+\*?(.+)$`)
-	fetchLinePattern    = regexp.MustCompile(`^\S+[ \t]+(?:-|\d+)[ \t]+(.+)$`)
-	oxumLinePattern     = regexp.MustCompile(`^(?i:Payload-Oxum)\s*:\s*(\S+)\s*$`)
+	versionLinePattern   = regexp.MustCompile(`^BagIt-Version: (0\.9[3-7]|1\.0)[ \t]*$`)
+	encodingLinePattern  = regexp.MustCompile(`^Tag-File-Character-Encoding: (\S+)[ \t]*$`)
+	manifestNamePattern  = regexp.MustCompile(`^(tag)?manifest-([^/]+)\.txt$`)
+	manifestLinePattern  = regexp.MustCompile(`^(\S+)[ \t]+\*?(.+)$`)
+	fetchLinePattern     = regexp.MustCompile(`^\S+[ \t]+(?:-|\d+)[ \t]+(.+)$`)
+	oxumLinePattern      = regexp.MustCompile(`^(?i:Payload-Oxum)\s*:\s*(\S+)\s*$`)
+	percentEscapePattern = regexp.MustCompile(`%(25|0[AaDd])`)
 	// RFC 8493, section 2.1.3, encodes these three characters and no others.
 	bagUnescaper = strings.NewReplacer("%0A", "\n", "%0a", "\n", "%0D", "\r", "%0d", "\r", "%25", "%")
+	// Common tools encode only the line ends.
+	lineEndUnescaper   = strings.NewReplacer("%0A", "\n", "%0D", "\r")
+	punctuationRemover = strings.NewReplacer("-", "", "_", "")
 )
 
 // bag holds the state of one validation.
 type bag struct {
 	*Tree
-	version    string
-	encoding   encoding.Encoding
-	isPresent  map[string]bool
-	namesByNFC nameIndex
-	checksums  map[string][]checksum
+	version  string
+	encoding encoding.Encoding
+	// manifestNames are the payload and tag manifests.
+	manifestNames                      []string
+	payloadFileCount, payloadByteCount int64
 }
 
 // OpenBag validates a BagIt bag (RFC 8493, or drafts 0.93 to 0.97) and lists all its files,
@@ -45,27 +51,37 @@ func OpenBag(ctx context.Context, directory string) (*Tree, error) {
 		if err := tree.walk(Options{Filter: Filter{IncludesVersionControl: true}}); err != nil {
 			return err
 		}
-		b := &bag{Tree: tree, isPresent: map[string]bool{}, namesByNFC: nameIndex{}, checksums: map[string][]checksum{}}
-		for _, file := range tree.Files {
-			b.isPresent[file.Name] = true
-			b.namesByNFC.addName(file.Name)
-		}
-		for _, check := range []func() error{b.readDeclaration, b.checkFetchList, b.readManifests} {
+		b := &bag{Tree: tree}
+		for _, check := range []func() error{b.classifyFiles, b.readDeclaration, b.checkFetchList, b.readManifests} {
 			if err := check(); err != nil {
 				return err
 			}
 		}
-		if err := tree.checkFiles(ctx, b.checksums); err != nil {
+		if err := tree.checkFiles(ctx); err != nil {
 			return err
 		}
 		return errors.Join(b.checkOxum("bag-info.txt"), b.checkOxum("package-info.txt"))
 	})
 }
 
+func (b *bag) classifyFiles() error {
+	for file, err := range b.ListFiles() {
+		switch {
+		case err != nil:
+			return err
+		case strings.HasPrefix(file.Name, payloadPrefix):
+			b.payloadFileCount, b.payloadByteCount = b.payloadFileCount+1, b.payloadByteCount+file.Size
+		case manifestNamePattern.MatchString(file.Name):
+			b.manifestNames = append(b.manifestNames, file.Name)
+		}
+	}
+	return nil
+}
+
 // scanTagFile reads a tag file in the bag's encoding. An absent file has no lines.
 func (b *bag) scanTagFile(name string, visit func(line string) error) error {
-	if !b.isPresent[name] {
-		return nil
+	if _, isPresent, err := b.files.get(name); !isPresent {
+		return err
 	}
 	file, err := b.Open(name)
 	if err != nil {
@@ -110,28 +126,32 @@ func (b *bag) readDeclaration() error {
 	return nil
 }
 
-// resolveName returns the file that a manifest line names. Common tools do not encode "%",
-// so the literal name is used when the decoded one is absent. The only file with an equivalent name matches too.
-func (b *bag) resolveName(listed string, isPayload bool) (string, error) {
+// resolveName returns the file that a manifest line names. Common tools do not encode "%", so the
+// literal name is tried too, and first if prefersLiteral. The only file with an equivalent name matches last.
+func (b *bag) resolveName(listed string, isPayload, prefersLiteral bool) (File, error) {
 	literal, err := cleanListedName(listed)
 	if err != nil {
-		return "", err
+		return File{}, err
 	}
 	if isPayload && !strings.HasPrefix(literal, payloadPrefix) {
-		return "", fmt.Errorf("path %q is outside the payload directory %s", listed, payloadPrefix)
+		return File{}, fmt.Errorf("path %q is outside the payload directory %s", listed, payloadPrefix)
 	}
-	candidates := []string{bagUnescaper.Replace(literal), literal}
+	candidates := []string{bagUnescaper.Replace(literal), lineEndUnescaper.Replace(literal), literal}
+	if prefersLiteral {
+		slices.Reverse(candidates)
+	}
 	for _, name := range candidates {
-		if b.isPresent[name] {
-			return name, nil
+		if file, isPresent, err := b.files.get(name); isPresent || err != nil {
+			return file, err
 		}
 	}
 	for _, name := range candidates {
-		if equivalent, isFound := b.namesByNFC.findEquivalent(name); isFound {
-			return equivalent, nil
+		equivalent, indexErr := b.names.findEquivalent(name)
+		if file, isPresent, err := b.files.get(equivalent); isPresent || cmp.Or(indexErr, err) != nil {
+			return file, cmp.Or(indexErr, err)
 		}
 	}
-	return "", fmt.Errorf("%q is listed, but is not in the bag", listed)
+	return File{}, fmt.Errorf("%q is listed, but is not in the bag", listed)
 }
 
 func (b *bag) checkFetchList() error {
@@ -140,34 +160,34 @@ func (b *bag) checkFetchList() error {
 		if match == nil {
 			return errors.New("expected a URL, a length and a path")
 		}
-		_, err := b.resolveName(match[1], true)
+		_, err := b.resolveName(match[1], true, false)
 		return err
 	})
 }
 
 func (b *bag) readManifests() error {
 	var payloadManifests []string
-	for _, file := range b.Files {
-		match := manifestNamePattern.FindStringSubmatch(file.Name)
-		if match == nil {
-			continue
-		}
+	for _, name := range b.manifestNames {
+		match := manifestNamePattern.FindStringSubmatch(name)
 		isPayload := match[1] == ""
-		if err := b.readManifest(file.Name, match[2], isPayload); err != nil {
+		if err := b.readManifest(name, punctuationRemover.Replace(strings.ToLower(match[2])), isPayload); err != nil {
 			return err
 		}
 		if isPayload {
-			payloadManifests = append(payloadManifests, file.Name)
+			payloadManifests = append(payloadManifests, name)
 		}
 	}
 	if info, err := b.root.Stat("data"); err != nil || !info.IsDir() || len(payloadManifests) == 0 {
 		return fmt.Errorf("%w: a bag needs a data directory and a manifest-ALGORITHM.txt file", ErrInvalid)
 	}
-	for _, file := range b.Files {
+	for file, err := range b.ListFiles() {
+		if err != nil {
+			return err
+		}
 		if !strings.HasPrefix(file.Name, payloadPrefix) {
 			continue
 		}
-		lacking := slices.DeleteFunc(slices.Clone(payloadManifests), func(name string) bool { return b.isListed(name, file.Name) })
+		lacking := slices.DeleteFunc(slices.Clone(payloadManifests), file.isListedIn)
 		// Before version 1.0, one manifest that lists the file is enough.
 		if len(lacking) == len(payloadManifests) || (len(lacking) > 0 && b.version == "1.0") {
 			return fmt.Errorf("%w: payload file %q is not listed in %s", ErrInvalid, file.Name, lacking[0])
@@ -176,13 +196,26 @@ func (b *bag) readManifests() error {
 	return nil
 }
 
-func (b *bag) isListed(manifestName, name string) bool {
-	return slices.ContainsFunc(b.checksums[name], func(listed checksum) bool { return listed.listName == manifestName })
+func (f File) isListedIn(manifestName string) bool {
+	return slices.ContainsFunc(f.Checksums, func(listed checksum) bool { return listed.ListName == manifestName })
+}
+
+// hasUnencodedPercent reports whether a "%" of the manifest starts no escape, which shows that its tool encodes none.
+func (b *bag) hasUnencodedPercent(manifestName string) (isFound bool, _ error) {
+	err := b.scanTagFile(manifestName, func(line string) error {
+		isFound = isFound || strings.Count(line, "%") > len(percentEscapePattern.FindAllString(line, -1))
+		return nil
+	})
+	return isFound, err
 }
 
 func (b *bag) readManifest(manifestName, algorithm string, isPayload bool) error {
 	if hashConstructors[algorithm] == nil {
-		return fmt.Errorf("%w: %s: algorithm %q is not supported", ErrInvalid, manifestName, algorithm)
+		return fmt.Errorf("%w: %s: algorithm %q is none of %s", ErrInvalid, manifestName, algorithm, slices.Sorted(maps.Keys(hashConstructors)))
+	}
+	prefersLiteral, err := b.hasUnencodedPercent(manifestName)
+	if err != nil {
+		return err
 	}
 	return b.scanTagFile(manifestName, func(line string) error {
 		match := manifestLinePattern.FindStringSubmatch(line)
@@ -193,26 +226,19 @@ func (b *bag) readManifest(manifestName, algorithm string, isPayload bool) error
 		if err != nil {
 			return err
 		}
-		name, err := b.resolveName(match[2], isPayload)
+		file, err := b.resolveName(match[2], isPayload, prefersLiteral)
 		if err != nil {
 			return err
 		}
-		if b.version == "1.0" && b.isListed(manifestName, name) {
-			return fmt.Errorf("%q is listed twice", name)
+		if b.version == "1.0" && file.isListedIn(manifestName) {
+			return fmt.Errorf("%q is listed twice", file.Name)
 		}
-		b.checksums[name] = append(b.checksums[name], expected)
-		return nil
+		return b.addChecksum(file, expected)
 	})
 }
 
 func (b *bag) checkOxum(name string) error {
-	var byteCount, fileCount int64
-	for _, file := range b.Files {
-		if strings.HasPrefix(file.Name, payloadPrefix) {
-			byteCount, fileCount = byteCount+file.Size, fileCount+1
-		}
-	}
-	actual := fmt.Sprintf("%d.%d", byteCount, fileCount)
+	actual := fmt.Sprintf("%d.%d", b.payloadByteCount, b.payloadFileCount)
 	return b.scanTagFile(name, func(line string) error {
 		if match := oxumLinePattern.FindStringSubmatch(line); match != nil && match[1] != actual {
 			return fmt.Errorf("the Payload-Oxum is %.40s, but the payload has %s (bytes.files)", match[1], actual)

@@ -7,26 +7,48 @@ import (
 	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/sha3"
 	"crypto/sha512"
 	"encoding/hex"
 	"fmt"
 	"hash"
 	"io"
+	"os"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"golang.org/x/crypto/blake2b"
+	"golang.org/x/crypto/blake2s"
 )
 
 // maxLineBytes bounds one line of a list or a tag file.
 const maxLineBytes = 64 << 10
 
+// hashConstructors has the names of RFC 8493, section 2.4: in lower case, and without punctuation.
 var hashConstructors = map[string]func() hash.Hash{
 	"md5": md5.New, "sha1": sha1.New, "sha224": sha256.New224, "sha256": sha256.New, "sha384": sha512.New384, "sha512": sha512.New,
+	"sha512224": sha512.New512_224, "sha512256": sha512.New512_256,
+	"sha3224": func() hash.Hash { return sha3.New224() }, "sha3256": func() hash.Hash { return sha3.New256() },
+	"sha3384": func() hash.Hash { return sha3.New384() }, "sha3512": func() hash.Hash { return sha3.New512() },
+	"blake2b": bindBLAKE2b(64), "blake2b160": bindBLAKE2b(20), "blake2b256": bindBLAKE2b(32), "blake2b384": bindBLAKE2b(48), "blake2b512": bindBLAKE2b(64),
+	"blake2s": newBLAKE2s, "blake2s256": newBLAKE2s,
+}
+
+func bindBLAKE2b(digestBytes int) func() hash.Hash {
+	return func() hash.Hash {
+		hasher, _ := blake2b.New(digestBytes, nil) // The size is valid.
+		return hasher
+	}
+}
+
+func newBLAKE2s() hash.Hash {
+	hasher, _ := blake2s.New256(nil) // Only a key can be invalid.
+	return hasher
 }
 
 // checksum is one expected digest, and the list that states it.
 type checksum struct {
-	listName, algorithm string
-	digest              []byte
+	_                   struct{} `cbor:",toarray"`
+	ListName, Algorithm string
+	Digest              []byte
 }
 
 func parseChecksum(listName, algorithm, digits string) (checksum, error) {
@@ -34,41 +56,36 @@ func parseChecksum(listName, algorithm, digits string) (checksum, error) {
 	if expectedSize := hashConstructors[algorithm]().Size(); err != nil || len(digest) != expectedSize {
 		return checksum{}, fmt.Errorf("%.140q is not a %s checksum of %d hexadecimal digits", digits, algorithm, 2*expectedSize)
 	}
-	return checksum{listName, algorithm, digest}, nil
+	return checksum{ListName: listName, Algorithm: algorithm, Digest: digest}, nil
 }
 
-// checkFiles compares each file with its checksums, and records its SHA-256 so that the
-// publisher can tell if it changes afterwards.
-func (t *Tree) checkFiles(ctx context.Context, checksums map[string][]checksum) error {
-	return t.visitFiles(ctx, func(_ context.Context, index int) error {
-		return t.checkFile(&t.Files[index], checksums[t.Files[index].Name])
-	})
+// addChecksum records that file, a current element of the tree, must have expected.
+func (t *Tree) addChecksum(file File, expected checksum) error {
+	file.Checksums = append(file.Checksums, expected)
+	return t.files.set(file.Name, file)
 }
 
-func (t *Tree) checkFile(file *File, checksums []checksum) error {
-	hashers := map[string]hash.Hash{"sha256": sha256.New()}
-	for _, expected := range checksums {
-		hashers[expected.algorithm] = hashConstructors[expected.algorithm]()
-	}
-	var writers []io.Writer
-	for _, hasher := range hashers {
-		writers = append(writers, hasher)
-	}
-	reader, err := t.Open(file.Name)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = reader.Close() }()
-	if _, err := io.Copy(io.MultiWriter(writers...), reader); err != nil {
-		return fmt.Errorf("read %q: %w", file.Name, err)
-	}
-	for _, expected := range checksums {
-		if actual := hashers[expected.algorithm].Sum(nil); !bytes.Equal(actual, expected.digest) {
-			return fmt.Errorf("%w: %q has %s=%x, but %s lists %x", ErrInvalid, file.Name, expected.algorithm, actual, expected.listName, expected.digest)
+// checkFiles compares each file with its checksums. That is its first read, which later ones must equal.
+func (t *Tree) checkFiles(ctx context.Context) error {
+	return t.visitFiles(ctx, func(ctx context.Context, file File) error {
+		hashers, writers := make([]hash.Hash, len(file.Checksums)), make([]io.Writer, len(file.Checksums))
+		for index, expected := range file.Checksums {
+			hashers[index] = hashConstructors[expected.Algorithm]()
+			writers[index] = hashers[index]
 		}
-	}
-	file.SHA256, file.IsListed = signing.Hash(hashers["sha256"].Sum(nil)), len(checksums) > 0
-	return nil
+		if err := t.readFile(ctx, file, func(_ *os.File, contents io.Reader) error {
+			_, err := io.Copy(io.MultiWriter(writers...), contents)
+			return err
+		}); err != nil {
+			return err
+		}
+		for index, expected := range file.Checksums {
+			if actual := hashers[index].Sum(nil); !bytes.Equal(actual, expected.Digest) {
+				return fmt.Errorf("%w: %q has %s=%x, but %s lists %x", ErrInvalid, file.Name, expected.Algorithm, actual, expected.ListName, expected.Digest)
+			}
+		}
+		return nil
+	})
 }
 
 // scanLines calls visit for each line that is not blank. A line ends with LF, CRLF or CR.

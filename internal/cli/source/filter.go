@@ -84,14 +84,18 @@ func (t *Tree) exclude(filter Filter, name string, isDirectory bool) bool {
 	return found != ""
 }
 
-// ApplyFilter removes the files that filter leaves out, and returns them.
-func (t *Tree) ApplyFilter(filter Filter) (removed []File) {
-	t.Files = slices.DeleteFunc(t.Files, func(file File) bool {
-		isExcluded := t.exclude(filter, file.Name, false)
-		if isExcluded {
-			removed = append(removed, file)
+// ApplyFilter removes the files that filter leaves out. It returns the name of the first of them that has a checksum, or "".
+func (t *Tree) ApplyFilter(filter Filter) (listedName string, _ error) {
+	for file, err := range t.ListFiles() {
+		if err == nil && t.exclude(filter, file.Name, false) {
+			if listedName == "" && len(file.Checksums) > 0 {
+				listedName = file.Name
+			}
+			t.FileCount, t.ByteCount, err = t.FileCount-1, t.ByteCount-file.Size, t.files.delete(file.Name)
 		}
-		return isExcluded
-	})
-	return removed
+		if err != nil {
+			return "", err
+		}
+	}
+	return listedName, nil
 }

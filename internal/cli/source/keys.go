@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
+	"sync"
 )
 
 // maxScannedKeyBytes bounds the text of one private key, with its escapes.
@@ -19,12 +21,17 @@ type PrivateKey struct {
 // FindPrivateKeys reads every file, and returns its first private key and its Ed25519 keys, in the order of the files.
 // It also searches gzip and zip data, and bzip2 and Zstandard files, up to maxCompressionDepth and maxExpandedBytes.
 func (t *Tree) FindPrivateKeys(ctx context.Context) ([]PrivateKey, error) {
-	keys := make([][]PrivateKey, len(t.Files))
-	err := t.visitFiles(ctx, func(ctx context.Context, index int) (err error) {
-		keys[index], err = t.scanFile(ctx, t.Files[index])
+	var mutex sync.Mutex
+	var keys []PrivateKey
+	err := t.visitFiles(ctx, func(ctx context.Context, file File) error {
+		found, err := t.scanFile(ctx, file)
+		mutex.Lock()
+		defer mutex.Unlock()
+		keys = append(keys, found...)
 		return err
 	})
-	return slices.Concat(keys...), err
+	slices.SortStableFunc(keys, func(left, right PrivateKey) int { return strings.Compare(left.Name, right.Name) })
+	return keys, err
 }
 
 func (t *Tree) scanFile(ctx context.Context, file File) ([]PrivateKey, error) {

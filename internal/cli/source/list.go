@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"path"
 	"regexp"
 	"strings"
-	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 )
@@ -30,7 +30,6 @@ func OpenChecksumList(ctx context.Context, directory, listPath string) (*Tree, e
 	defer func() { _ = list.Close() }()
 	return openTree(directory, func(tree *Tree) error {
 		tree.omitsUnlisted = true
-		checksums, getNameIndex := map[string][]checksum{}, sync.OnceValue(tree.indexNames)
 		err := scanLines(listPath, textfile.NewReader(list), func(line string) error {
 			line = strings.TrimLeft(line, " \t")
 			if strings.HasPrefix(line, "#") {
@@ -40,28 +39,38 @@ func OpenChecksumList(ctx context.Context, directory, listPath string) (*Tree, e
 			if err != nil {
 				return err
 			}
-			if _, err := tree.statFile(name); errors.Is(err, fs.ErrNotExist) {
-				if equivalent, isFound := getNameIndex().findEquivalent(name); isFound {
-					name = equivalent
-				}
-			}
-			if checksums[name] == nil {
-				err = tree.addFile(name)
-				if err != nil && strings.TrimSpace(name) != name {
-					err = fmt.Errorf("%w; white space around a name is part of it", err)
-				}
-			}
-			checksums[name] = append(checksums[name], expected)
-			return err
+			return tree.addListedFile(name, expected)
 		})
 		if err != nil {
 			return err
 		}
-		if len(checksums) == 0 {
+		if tree.FileCount == 0 {
 			return fmt.Errorf("%w: %s lists no file", ErrInvalid, listPath)
 		}
-		return tree.checkFiles(ctx, checksums)
+		return tree.checkFiles(ctx)
 	})
+}
+
+func (t *Tree) addListedFile(name string, expected checksum) error {
+	if _, err := t.statFile(name); errors.Is(err, fs.ErrNotExist) {
+		equivalent, err := t.names.findEquivalent(name)
+		if err != nil {
+			return err
+		}
+		name = cmp.Or(equivalent, name)
+	}
+	file, isListed, err := t.files.get(name)
+	if err == nil && !isListed {
+		if err = t.addFile(name); err == nil {
+			file, _, err = t.files.get(name)
+		} else if strings.TrimSpace(name) != name {
+			err = fmt.Errorf("%w; white space around a name is part of it", err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return t.addChecksum(file, expected)
 }
 
 func parseListLine(listName, line string) (string, checksum, error) {

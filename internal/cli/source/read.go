@@ -13,17 +13,20 @@ import (
 // CheckUnchanged reads every file again, and fails if its bytes differ from those that were first read.
 // Unlike [Tree.OpenUnchanged], it notices a write that changes no metadata, as one through a memory mapping.
 func (t *Tree) CheckUnchanged(ctx context.Context) error {
-	return t.visitFiles(ctx, func(ctx context.Context, index int) error {
-		return t.readFile(ctx, t.Files[index], func(*os.File, io.Reader) error { return nil })
+	return t.visitFiles(ctx, func(ctx context.Context, file File) error {
+		return t.readFile(ctx, file, func(*os.File, io.Reader) error { return nil })
 	})
 }
 
-// visitFiles calls visit concurrently with each index of Files, until one call fails.
-func (t *Tree) visitFiles(ctx context.Context, visit func(ctx context.Context, index int) error) error {
+// visitFiles calls visit concurrently with each file, until one call fails.
+func (t *Tree) visitFiles(ctx context.Context, visit func(context.Context, File) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := 0; index < len(t.Files) && groupContext.Err() == nil; index++ {
-		group.Go(func() error { return visit(groupContext, index) })
+	for file, err := range t.ListFiles() {
+		if err != nil || groupContext.Err() != nil {
+			return cmp.Or(group.Wait(), err, context.Cause(ctx))
+		}
+		group.Go(func() error { return visit(groupContext, file) })
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
@@ -36,7 +39,7 @@ func (t *Tree) readFile(ctx context.Context, file File, inspect func(opened *os.
 	}
 	defer func() { _ = opened.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = opened.Close() })() // Closing ends the read of a large file.
-	if err := file.checkContents(opened, func(contents io.Reader) error { return inspect(opened, contents) }); err != nil {
+	if err := t.checkContents(file.Name, opened, func(contents io.Reader) error { return inspect(opened, contents) }); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil

@@ -35,7 +35,8 @@ func checkResult(t *testing.T, tree *Tree, err error, expectedError string) (nam
 	if err != nil {
 		return nil
 	}
-	for _, file := range tree.Files {
+	for file, err := range tree.ListFiles() {
+		requireNoError(t, err)
 		names = append(names, file.Name)
 	}
 	if err := tree.Close(); err != nil {
@@ -97,6 +98,50 @@ func TestBagMatchesNamesInAnotherUnicodeNormalization(t *testing.T) {
 	}))
 	if actual := checkResult(t, tree, err, ""); !slices.Contains(actual, "data/e\u0301") {
 		t.Errorf("files = %q, expected the name as it is on disk", actual)
+	}
+}
+
+func TestBagMayHaveManifestsOfBLAKE2AndSHA3(t *testing.T) {
+	// The digests of "x" are from Python's hashlib.
+	for algorithm, digest := range map[string]string{
+		"blake2b":     "0909377ad35110cafb2909e185672b7f2728d1f5094f8ad68d6fac6274bf1f499485a80ea364c04ed006d29459ea3cb7c600280e2f83e032529906f88ae30d0a",
+		"blake2b-512": "0909377ad35110cafb2909e185672b7f2728d1f5094f8ad68d6fac6274bf1f499485a80ea364c04ed006d29459ea3cb7c600280e2f83e032529906f88ae30d0a",
+		"blake2s":     "ec308c07c83582c663e922066c44923bf71bc104ffb82479fb06dc22503c9b0c",
+		"sha3_256":    "741efa311f97686956946758e0d95f70f11ff2da4f2feb7c54314f44134ac49f",
+		"sha3512":     "0fdb27960308c51467edd49a0f5e0c434c9cca721f4c35bff005feabaf6010e777a1137ee8187c5288af57578d18d502a0bbe4c022f5587541961e10132d9834",
+	} {
+		name, list := "manifest-"+algorithm+".txt", fmt.Sprintf("%[1]s data/100%%25.txt\n%[1]s data/%%257Ea\n", digest)
+		tree, err := OpenBag(t.Context(), writeBag(t, map[string]string{name: list}))
+		checkResult(t, tree, err, "")
+		tree, err = OpenBag(t.Context(), writeBag(t, map[string]string{name: strings.Replace(list, digest[:4], "0000", 1)}))
+		checkResult(t, tree, err, name+" lists 0000")
+	}
+}
+
+func TestBagMayHaveANameAndItsEncodedForm(t *testing.T) {
+	for _, listed := range [][2]string{{"a%20b", "a%2520b"}, {"a%2520b", "a%252520b"}} {
+		list := fmt.Sprintf("%x data/%s\n%x data/%s\n", md5.Sum([]byte("1")), listed[0], md5.Sum([]byte("2")), listed[1])
+		tree, err := OpenBag(t.Context(), writeTree(t, map[string]string{
+			"bagit.txt": "BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n", "manifest-md5.txt": list, "data/a%20b": "1", "data/a%2520b": "2",
+		}))
+		checkResult(t, tree, err, "")
+	}
+}
+
+func TestLargeSourceMovesToTemporaryFilesThatCloseDeletes(t *testing.T) {
+	defer func(count int) { maxResidentCount = count }(maxResidentCount)
+	directory, temporaryDirectory := writeBag(t, map[string]string{"a/b": "", "a.txt": "", "a0": "", ".git/HEAD": ""}), t.TempDir()
+	maxResidentCount = 2
+	t.Setenv("TMPDIR", temporaryDirectory)
+	tree, err := OpenBag(t.Context(), directory)
+	requireNoError(t, err)
+	_, err = tree.ApplyFilter(Filter{})
+	requireNoError(t, err, tree.CheckUnchanged(t.Context()))
+	expected := []string{"a.txt", "a/b", "a0", "bag-info.txt", "bagit.txt", "data/%7Ea", "data/100%.txt", "manifest-md5.txt"}
+	isSpilled := tree.files.database != nil
+	actual := checkResult(t, tree, nil, "")
+	if remaining, err := os.ReadDir(temporaryDirectory); !isSpilled || !slices.Equal(actual, expected) || tree.FileCount != 8 || len(remaining) > 0 || err != nil {
+		t.Errorf("isSpilled=%t files=%q remaining=%v err=%v, expected true, %q and no temporary file", isSpilled, actual, remaining, err, expected)
 	}
 }
 

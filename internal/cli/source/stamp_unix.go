@@ -11,5 +11,5 @@ import (
 func readStamp(file *os.File) (fileStamp, error) {
 	var status unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &status)
-	return fileStamp{identity: status.Ino, changeUnixNano: status.Ctim.Nano()}, err
+	return fileStamp{Identity: status.Ino, ChangeUnixNano: status.Ctim.Nano()}, err
 }

@@ -17,5 +17,5 @@ type basicInfo struct {
 func readStamp(file *os.File) (fileStamp, error) {
 	var info basicInfo
 	err := windows.GetFileInformationByHandleEx(windows.Handle(file.Fd()), windows.FileBasicInfo, (*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)))
-	return fileStamp{identity: info.creationTime, changeUnixNano: info.changeTime.Nanoseconds()}, err
+	return fileStamp{Identity: info.creationTime, ChangeUnixNano: info.changeTime.Nanoseconds()}, err
 }

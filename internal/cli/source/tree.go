@@ -9,10 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -24,35 +26,48 @@ var ErrInvalid = errors.New("invalid source")
 
 // File is one regular file of a [Tree].
 type File struct {
+	_ struct{} `cbor:",toarray"`
 	// Name is the slash-separated path inside the tree.
-	Name         string
-	Size         int64
-	ModifiedTime time.Time
-	// SHA256 is the hash that the file had when it was checked, or zero if nothing was checked.
-	SHA256 signing.Hash
-	// IsListed is set if a checksum list or a bag's manifest names the file.
-	IsListed bool
-	detector *rewriteDetector
+	Name string
+	Size int64
+	// ModifiedUnix and ModifiedNanoseconds are the parts of the modification time.
+	ModifiedUnix, ModifiedNanoseconds int64
+	// BLAKE3 and SHA256 are those of the first read of the file, and zero before it.
+	BLAKE3, SHA256 signing.Hash
+	// Checksums are those that a checksum list or a bag's manifests state.
+	Checksums []checksum
+	Detector  rewriteDetector
 }
 
-// Tree is an open directory and the files to publish from it.
+// GetModifiedTime returns the time at which the file was last modified when it was listed.
+func (f File) GetModifiedTime() time.Time { return time.Unix(f.ModifiedUnix, f.ModifiedNanoseconds) }
+
+// Tree is an open directory and the files to publish from it. Its memory does not grow with their number.
 type Tree struct {
-	Files []File
+	// FileCount and ByteCount total the files.
+	FileCount, ByteCount int64
 	// IsSingleFile is set when the source was a file, not a directory.
 	IsSingleFile bool
 	// Skipped names the incomplete downloads, and the symbolic links and special files that were left out on request.
 	Skipped []string
 	// VersionControl names the version-control data that was left out.
 	VersionControl []string
-	// omitsUnlisted is set if Files has only the files that a checksum list names.
+	// omitsUnlisted is set if the tree has only the files that a checksum list names.
 	omitsUnlisted bool
 	root          *os.Root
+	files         spool[File]
+	names         nameIndex
+	// readMutexes serialize the checks of one file. The hash of its name selects one.
+	readMutexes [256]sync.Mutex
 }
+
+// ListFiles yields the files in byte order of their names. An error is last.
+func (t *Tree) ListFiles() iter.Seq2[File, error] { return t.files.listValues() }
 
 // Open opens the file with the given Name.
 func (t *Tree) Open(name string) (*os.File, error) { return t.root.Open(filepath.FromSlash(name)) }
 
-// OpenUnchanged opens file, an element of Files. It fails if its size or its modification time differs
+// OpenUnchanged opens file, a result of [Tree.ListFiles]. It fails if its size or its modification time differs
 // from the listed one, or its bytes from those that were first read.
 func (t *Tree) OpenUnchanged(file File) (*os.File, error) {
 	opened, err := t.Open(file.Name)
@@ -60,11 +75,11 @@ func (t *Tree) OpenUnchanged(file File) (*os.File, error) {
 		return nil, err
 	}
 	info, err := opened.Stat()
-	if err == nil && (info.Size() != file.Size || !info.ModTime().Equal(file.ModifiedTime)) {
+	if err == nil && (info.Size() != file.Size || !info.ModTime().Equal(file.GetModifiedTime())) {
 		err = fmt.Errorf("%q changed after it was listed: it has size=%d and modifiedTime=%s", file.Name, info.Size(), info.ModTime().Format(time.RFC3339Nano))
 	}
 	if err == nil {
-		err = file.checkContents(opened, nil)
+		err = t.checkContents(file.Name, opened, nil)
 	}
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
@@ -73,7 +88,7 @@ func (t *Tree) OpenUnchanged(file File) (*os.File, error) {
 }
 
 // HasOmittedFile reports whether the directory may have a file called name that was left out,
-// because no checksum list names it or because it is version-control data. name must not be in Files.
+// because no checksum list names it or because it is version-control data. name must not be one of the files.
 func (t *Tree) HasOmittedFile(name string) bool {
 	isUnder := func(omitted string) bool { return name == omitted || strings.HasPrefix(name, omitted+"/") }
 	if !t.omitsUnlisted && !slices.ContainsFunc(t.VersionControl, isUnder) {
@@ -86,8 +101,10 @@ func (t *Tree) HasOmittedFile(name string) bool {
 	return !info.IsDir()
 }
 
-// Close releases the directory.
-func (t *Tree) Close() error { return t.root.Close() }
+// Close releases the directory, and deletes the temporary files.
+func (t *Tree) Close() error {
+	return errors.Join(t.root.Close(), t.files.close(), t.names.names.close())
+}
 
 // Options configures [OpenPath]. The zero value is usable.
 type Options struct {
@@ -121,9 +138,9 @@ func openTree(directory string, populate func(*Tree) error) (*Tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	tree := &Tree{root: root}
+	tree := &Tree{root: root, names: nameIndex{root: root.FS()}}
 	if err := populate(tree); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", directory, err), root.Close())
+		return nil, errors.Join(fmt.Errorf("%s: %w", directory, err), tree.Close())
 	}
 	return tree, nil
 }
@@ -149,6 +166,6 @@ func (t *Tree) addRegularFile(name string, info fs.FileInfo) error {
 	if !info.Mode().IsRegular() {
 		return fmt.Errorf("%q is not a regular file or a link to one: mode=%s", name, info.Mode())
 	}
-	t.Files = append(t.Files, File{Name: name, Size: info.Size(), ModifiedTime: info.ModTime(), detector: &rewriteDetector{}})
-	return nil
+	t.FileCount, t.ByteCount = t.FileCount+1, t.ByteCount+info.Size()
+	return t.files.set(name, File{Name: name, Size: info.Size(), ModifiedUnix: info.ModTime().Unix(), ModifiedNanoseconds: int64(info.ModTime().Nanosecond())})
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path"
 	"path/filepath"
@@ -16,6 +18,9 @@ import (
 
 // maxLinkedEntryCount bounds the entries reached through links to directories, which can multiply each other.
 const maxLinkedEntryCount = 1 << 22
+
+// directoryBatchCount bounds the entries of one directory that are in memory.
+const directoryBatchCount = 4096
 
 // maxLinkChainLength bounds the links that lead from one name to its file.
 const maxLinkChainLength = 255
@@ -44,24 +49,48 @@ func (w *walker) walkDirectory(directory string, info fs.FileInfo, isLinked bool
 	if !utf8.ValidString(directory) {
 		return fmt.Errorf("directory name %q is not valid UTF-8", directory)
 	}
-	entries, err := fs.ReadDir(w.root.FS(), directory)
-	if err != nil {
-		return err
-	}
-	if isLinked {
-		w.linkedEntryCount += len(entries)
-	}
-	if w.linkedEntryCount > maxLinkedEntryCount {
-		return fmt.Errorf("links to directories add more than %d entries, up to %q", maxLinkedEntryCount, directory)
-	}
 	w.ancestors = append(w.ancestors, info)
-	for _, entry := range entries {
-		if err := w.addEntry(path.Join(directory, entry.Name()), entry, isLinked); err != nil {
+	for entry, err := range readDirectory(w.root.FS(), directory) {
+		if isLinked {
+			w.linkedEntryCount++
+		}
+		if w.linkedEntryCount > maxLinkedEntryCount {
+			return fmt.Errorf("links to directories add more than %d entries, up to %q", maxLinkedEntryCount, directory)
+		}
+		if err == nil {
+			err = w.addEntry(path.Join(directory, entry.Name()), entry, isLinked)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	w.ancestors = w.ancestors[:len(w.ancestors)-1]
 	return nil
+}
+
+// readDirectory yields the entries of directory, sorted only within runs of directoryBatchCount. An error is last.
+func readDirectory(root fs.FS, directory string) iter.Seq2[fs.DirEntry, error] {
+	return func(yield func(fs.DirEntry, error) bool) {
+		file, err := root.Open(directory)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer func() { _ = file.Close() }()
+		for err == nil {
+			var entries []fs.DirEntry
+			entries, err = file.(fs.ReadDirFile).ReadDir(directoryBatchCount)
+			slices.SortFunc(entries, func(left, right fs.DirEntry) int { return cmp.Compare(left.Name(), right.Name()) })
+			for _, entry := range entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield(nil, err)
+		}
+	}
 }
 
 func (w *walker) addEntry(name string, entry fs.DirEntry, isLinked bool) error {
@@ -95,10 +124,13 @@ func (w *walker) addEntry(name string, entry fs.DirEntry, isLinked bool) error {
 	return err
 }
 
-// CheckLinkTargets fails if one of Files resolves to content that filter leaves out.
+// CheckLinkTargets fails if one of the files resolves to content that filter leaves out.
 func (t *Tree) CheckLinkTargets(filter Filter) error {
-	for _, file := range t.Files {
-		if err := t.checkLinkTarget(filter, file.Name, false, "--exclude"); err != nil {
+	for file, err := range t.ListFiles() {
+		if err == nil {
+			err = t.checkLinkTarget(filter, file.Name, false, "--exclude")
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -78,7 +78,7 @@ func TestLinkToExcludedContentIsRefused(t *testing.T) {
 			t.Errorf("target=%q: OpenPath = %v, expected isRefused=%t", target, err, isRefused)
 		}
 		tree, err = OpenPath(directory, Options{Filter: filter, SkipSpecial: true})
-		if names := checkResult(t, tree, err, ""); slices.ContainsFunc(tree.Files, func(file File) bool { return file.Size > 1 }) {
+		if names := checkResult(t, tree, err, ""); tree.ByteCount > tree.FileCount {
 			t.Errorf("target=%q: files=%q include excluded content", target, names)
 		}
 	}

@@ -30,7 +30,9 @@ func (f directoryFixture) checkCode(t *testing.T, name string, change changeset.
 
 func newSelectivePrecondition(epoch uint64) *changeset.Precondition {
 	precondition := newPrecondition(epoch, manifest.NewDirectoryRange("directory"))
-	precondition.Exclusions, precondition.Filter = []string{"**/*.log"}, changeset.NewPathFilter([]string{"directory/source.log"}, 1, 1024)
+	filter := changeset.NewPathFilter(1000, 1)
+	filter.AddPath("directory/source.log")
+	precondition.Exclusions, precondition.Filter = []string{"**/*.log"}, filter.Shrink(1, 1024)
 	return precondition
 }
 

@@ -3,6 +3,7 @@ package changeset
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -21,15 +22,31 @@ type PathFilter struct {
 	Bits []byte `cbor:"2,keyasint"`
 }
 
-// NewPathFilter returns a filter that contains paths, with at most maxByteCount bytes of bits.
-func NewPathFilter(paths []string, seed uint64, maxByteCount int) *PathFilter {
-	filter := &PathFilter{seed, make([]byte, max(minFilterBytes, min(filterBytesPerPath*len(paths), maxByteCount, MaxPathFilterBytes)))}
-	for _, path := range paths {
-		for index := range filter.listBitIndexes(path) {
-			filter.Bits[index/8] |= 1 << (index % 8)
-		}
+// NewPathFilter returns an empty filter for up to pathCount paths.
+func NewPathFilter(pathCount int, seed uint64) *PathFilter {
+	return &PathFilter{seed, make([]byte, computeFilterBytes(pathCount))}
+}
+
+// computeFilterBytes returns a power of two.
+func computeFilterBytes(pathCount int) int {
+	return min(1<<bits.Len(uint(max(minFilterBytes, filterBytesPerPath*pathCount)-1)), MaxPathFilterBytes)
+}
+
+// AddPath makes f contain path.
+func (f *PathFilter) AddPath(path string) {
+	for index := range f.listBitIndexes(path) {
+		f.Bits[index/8] |= 1 << (index % 8)
 	}
-	return filter
+}
+
+// Shrink returns a copy of f, a result of [NewPathFilter] that holds pathCount paths, with at most maxByteCount bytes of bits.
+func (f *PathFilter) Shrink(pathCount, maxByteCount int) *PathFilter {
+	byteCount := min(len(f.Bits), computeFilterBytes(pathCount), 1<<(bits.Len(uint(maxByteCount))-1))
+	shrunk := &PathFilter{f.Seed, make([]byte, byteCount)}
+	for index, value := range f.Bits {
+		shrunk.Bits[index%byteCount] |= value // byteCount divides the length, so each bit keeps its remainder.
+	}
+	return shrunk
 }
 
 func (f *PathFilter) containsPath(path string) bool {

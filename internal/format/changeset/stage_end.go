@@ -2,7 +2,6 @@ package changeset
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
@@ -71,8 +70,7 @@ type stagedPathChecker struct {
 	parent State
 	// prefix is that of the stage's operations.
 	prefix string
-	// added holds each added path that is a prefix of the last one, which it includes, shortest first.
-	added []string
+	added  manifest.FileStack
 }
 
 // checkAdditions takes the chunks of the stage in order.
@@ -83,15 +81,9 @@ func (c *stagedPathChecker) checkAdditions(operations []Operation) error {
 			continue
 		}
 		path := operation.Path
-		for len(c.added) > 0 && !strings.HasPrefix(path, c.added[len(c.added)-1]) {
-			c.added = c.added[:len(c.added)-1]
+		if file := c.added.PushFile(path); file != "" {
+			return newRejection(CodePathConflict, path, "another operation adds the file %q", file)
 		}
-		for _, file := range c.added {
-			if strings.HasPrefix(path[len(file):], "/") {
-				return newRejection(CodePathConflict, path, "another operation adds the file %q", file)
-			}
-		}
-		c.added = append(c.added, path)
 		if err := c.parent.checkNewPath(path, checkedDirectories, c.isDeleted); err != nil {
 			return err
 		}

@@ -14,7 +14,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
+	"slices"
 
 	"lukechampine.com/blake3"
 
@@ -68,30 +70,44 @@ func ChunkCount(size int64) int64 { return max(1, (size+ChunkSize-1)/ChunkSize) 
 // GroupCount returns the number of groups of an object. An empty object has one, empty, group.
 func GroupCount(size int64) int64 { return max(1, (size+GroupSize-1)/GroupSize) }
 
+// Describer is a writer that computes the hashes and the size of its input.
+type Describer struct {
+	idHash, sha256Hash hash.Hash
+	size               int64
+}
+
+// NewDescriber returns a describer without input.
+func NewDescriber() *Describer {
+	return &Describer{idHash: blake3.New(len(ID{}), nil), sha256Hash: sha256.New()}
+}
+
+// Write never fails.
+func (d *Describer) Write(data []byte) (int, error) {
+	// The BLAKE3 hasher starts goroutines for larger writes, at a higher CPU cost per byte.
+	for piece := range slices.Chunk(data, 2*GroupSize) {
+		_, _ = d.idHash.Write(piece) // Hash writes never fail.
+		_, _ = d.sha256Hash.Write(piece)
+	}
+	d.size += int64(len(data))
+	return len(data), nil
+}
+
+// Sum describes the input so far.
+func (d *Describer) Sum() Object {
+	object := Object{Size: d.size}
+	d.idHash.Sum(object.ID[:0])
+	d.sha256Hash.Sum(object.SHA256[:0])
+	return object
+}
+
 // Describe reads data to its end, in constant memory, and returns its hashes and size.
 func Describe(data io.Reader) (Object, error) {
-	buffer := bufferPool.Get().(*[bufferSize]byte)
+	buffer, describer := bufferPool.Get().(*[bufferSize]byte), NewDescriber()
 	defer bufferPool.Put(buffer)
-	var object Object
-	idHash, sha256Hash := blake3.New(len(object.ID), nil), sha256.New()
-	for {
-		byteCount, err := data.Read(buffer[:])
-		// The BLAKE3 hasher starts goroutines for larger writes, at a higher CPU cost per byte.
-		for offset := 0; offset < byteCount; offset += 2 * GroupSize {
-			piece := buffer[offset:min(offset+2*GroupSize, byteCount)]
-			_, _ = idHash.Write(piece) // Hash writes never fail.
-			_, _ = sha256Hash.Write(piece)
-		}
-		object.Size += int64(byteCount)
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return Object{}, fmt.Errorf("hash content: offset=%d: %w", object.Size, err)
-		}
+	if size, err := io.CopyBuffer(describer, struct{ io.Reader }{data}, buffer[:]); err != nil { // The wrapper makes it use buffer.
+		return Object{}, fmt.Errorf("hash content: offset=%d: %w", size, err)
 	}
-	idHash.Sum(object.ID[:0])
-	sha256Hash.Sum(object.SHA256[:0])
+	object := describer.Sum()
 	return object, object.Validate()
 }
 

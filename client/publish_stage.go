@@ -1,0 +1,186 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+// commitTimeoutPerOperation extends the timeout of the change that ends a stage: by 2 minutes for a million operations.
+const commitTimeoutPerOperation = 120 * time.Microsecond
+
+// Stage describes the certified batches of a large call of [Publisher.Publish] or [Publisher.Retire] that has not ended.
+// No reader sees them. Repeating the call resumes it.
+type Stage struct {
+	Name           string `json:"name"`
+	OperationCount uint64 `json:"operation_count"`
+	// ByteCount totals the files that it adds.
+	ByteCount uint64 `json:"byte_count"`
+	// UpdatedTime is that of the last batch. Without another, the archive discards the stage after ExpiryTime.
+	UpdatedTime time.Time `json:"updated_time"`
+	ExpiryTime  time.Time `json:"expiry_time"`
+}
+
+// ListStages returns the stages of the publisher's key in the newest epoch.
+func (p *Publisher) ListStages(ctx context.Context) ([]Stage, error) {
+	if _, err := p.client.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	stages := []Stage{}
+	for stage, err := range scanRows(ctx, p.client, changeset.FormatStagePrefix(p.key.Public()), 0, changeset.ParseStage) {
+		if err != nil {
+			return nil, err
+		}
+		stages = append(stages, Stage{stage.ID.Name, stage.OperationCount, stage.ByteCount, time.UnixMilli(stage.UpdatedUnixMilli).UTC(), stage.GetExpiryTime().UTC()})
+	}
+	return stages, nil
+}
+
+// DiscardStage ends a result of [Publisher.ListStages] without any effect on the files. Its bytes stay for the retention period.
+func (p *Publisher) DiscardStage(ctx context.Context, stage Stage) error {
+	if _, err := p.fetchAuthorizedMembership(ctx); err != nil {
+		return err
+	}
+	_, err := certifyStageChange(ctx, p, changeset.Publication{Stage: &changeset.StageChange{Action: changeset.StageDiscard, Name: stage.Name}}, stage.OperationCount)
+	return err
+}
+
+// certifyStageChange certifies body, which has no object, and makes every voter read readCount staged operations.
+func certifyStageChange(ctx context.Context, p *Publisher, body changeset.Publication, readCount uint64) (*draft, error) {
+	pending := &draft{body: body, extraTimeout: time.Duration(readCount) * commitTimeoutPerOperation}
+	return pending, p.retrySave(ctx, func() error { return p.certifyPublication(ctx, pending, nil) })
+}
+
+// scanRows yields the parsed rows of the table with prefix. Each answer is from the newest verified epoch or a later one.
+// It retries for timeout while no server answers.
+func scanRows[T any](ctx context.Context, c *Client, prefix string, timeout time.Duration, parse func(manifest.Row) (T, error)) iter.Seq2[T, error] {
+	return newSequence(func(yield func(T) bool) error {
+		for scan := (protocol.RowScan{Prefix: []byte(prefix), Limit: protocol.MaxListCount}); ; {
+			part, err := retryUnavailable(ctx, timeout, func(ctx context.Context) (*view, error) {
+				return c.continueWalk(ctx, protocol.Query{Rows: new(scan)}, nil)
+			})
+			if err != nil {
+				return fmt.Errorf("read the certified table: %w", err)
+			}
+			for _, row := range part.trace.Rows {
+				value, err := parse(row)
+				if err != nil || !yield(value) {
+					return err
+				}
+				scan.After = []byte(row.Key)
+			}
+			if !part.trace.IsPartial && len(part.trace.Rows) < scan.Limit {
+				return nil
+			}
+		}
+	})
+}
+
+// stageWriter compares the operations of a call, in ascending order of their prior keys, with its stage.
+// It removes those that only the stage has, and the caller certifies those that the stage lacks.
+type stageWriter struct {
+	publisher *Publisher
+	id        changeset.StageID
+	hasher    changeset.StageHasher
+	removals  *batcher[manifest.Key]
+	// next yields the staged operations. It is ahead of the call, so it never meets the call's own batches.
+	next  func() (changeset.Operation, error, bool)
+	close func()
+	// staged, err and hasStaged are its last result.
+	staged    changeset.Operation
+	err       error
+	hasStaged bool
+}
+
+func openStageWriter(ctx context.Context, p *Publisher, name string) *stageWriter {
+	w := &stageWriter{publisher: p, id: changeset.StageID{Publisher: p.key.Public(), Name: name}}
+	w.removals = newBatcher(streamingLimits, func(key manifest.Key) (int, int64) { return maxDeletionBytes + len(key.Path), 0 }, func(keys []manifest.Key) error {
+		change := w.newBatchChange()
+		change.Removed = keys
+		_, err := certifyStageChange(ctx, p, changeset.Publication{Stage: change}, 0)
+		return err
+	})
+	w.next, w.close = iter.Pull2(scanRows(ctx, p.client, w.id.FormatOperationPrefix(), p.Timeout, changeset.ParseStagedOperation))
+	w.staged, w.err, w.hasStaged = w.next()
+	return w
+}
+
+func (w *stageWriter) newBatchChange() *changeset.StageChange {
+	return &changeset.StageChange{Action: changeset.StageBatch, Name: w.id.Name}
+}
+
+// removeBefore removes the staged operations that precede key.
+func (w *stageWriter) removeBefore(key manifest.Key) error {
+	for ; w.err == nil && w.hasStaged && w.staged.PriorKey().Compare(key) < 0; w.staged, w.err, w.hasStaged = w.next() {
+		if err := w.removals.addItem(w.staged.PriorKey()); err != nil {
+			return err
+		}
+	}
+	return w.err
+}
+
+// mergeOperation takes the call's next operation, and reports whether the stage has it.
+func (w *stageWriter) mergeOperation(operation changeset.Operation) (isStaged bool, _ error) {
+	w.hasher.AddOperation(operation)
+	if err := w.removeBefore(operation.PriorKey()); err != nil || !w.hasStaged || w.staged.PriorKey() != operation.PriorKey() {
+		return false, err
+	}
+	isStaged = w.staged == operation
+	w.staged, w.err, w.hasStaged = w.next()
+	return isStaged, nil
+}
+
+// commit follows the last batch, and certifies body with the call's operations.
+func (w *stageWriter) commit(ctx context.Context, body changeset.Publication) (*draft, error) {
+	if err := w.removeBefore(manifest.Key{Path: "\xff"}); err != nil { // No path has this byte.
+		return nil, err
+	}
+	if err := w.removals.flush(); err != nil {
+		return nil, err
+	}
+	contents := w.hasher.Sum()
+	if contents.OperationCount > 0 {
+		body.Stage = &changeset.StageChange{Action: changeset.StageCommit, Name: w.id.Name, Contents: contents}
+	}
+	final, err := certifyStageChange(ctx, w.publisher, body, contents.OperationCount)
+	if rejection, ok := errors.AsType[*changeset.Rejection](err); ok && rejection.Code == changeset.CodeStage {
+		return nil, fmt.Errorf("%w: another command with this key changed stage %q", errPlanOutdated, w.id.Name)
+	}
+	return final, err
+}
+
+// certifyOperations certifies operations, which have no object and ascend by their prior keys, in one epoch.
+func certifyOperations(ctx context.Context, p *Publisher, stageName string, operations []changeset.Operation) error {
+	measure := func(operation changeset.Operation) (int, int64) {
+		return maxDeletionBytes + len(operation.Path) + len(operation.Reason), 0
+	}
+	if len(splitBatches(operations, singleLimits, measure)) <= 1 {
+		return p.certifyPublication(ctx, &draft{body: changeset.Publication{Operations: operations}}, nil)
+	}
+	stage := openStageWriter(ctx, p, stageName)
+	defer stage.close()
+	var missing []changeset.Operation
+	for _, operation := range operations {
+		if isStaged, err := stage.mergeOperation(operation); err != nil {
+			return err
+		} else if !isStaged {
+			missing = append(missing, operation)
+		}
+	}
+	err := runBatches(ctx, p.Timeout/4, func(ctx context.Context, window *batchWindow) error {
+		return startBatches(ctx, window, missing, measure, func(batch []changeset.Operation) error {
+			_, err := certifyStageChange(ctx, p, changeset.Publication{Operations: batch, Stage: stage.newBatchChange()}, 0)
+			return err
+		})
+	})
+	if err == nil {
+		_, err = stage.commit(ctx, changeset.Publication{})
+	}
+	return err
+}
