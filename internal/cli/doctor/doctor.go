@@ -63,6 +63,9 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 	if status.HistoryError != "" {
 		results = append(results, newResult("history", Failed, "The server refuses changes: %s.", status.HistoryError))
 	}
+	if len(status.AbandonedLedgers) > 0 {
+		results = append(results, newResult("lost changes", Failed, "%q has changes that the archive lacks. Run `mirrormesh recover merge`.", status.AbandonedLedgers))
+	}
 	if len(status.AdoptDirectories) > 0 || status.LastAdoption.Error != "" {
 		results = append(results, checkAdoption(status))
 	}

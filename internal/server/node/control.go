@@ -21,10 +21,13 @@ const (
 	ControlScrubRoute  = "/control/scrub"
 	ControlAdoptRoute  = "/control/adopt"
 	ControlReloadRoute = "/control/reload"
+	ControlMergeRoute  = "/control/merge"
 )
 
 // ControlNonceRoute needs no token. It returns the random string that this process's token is derived from.
 const ControlNonceRoute = "/control/nonce"
+
+var errUnmergedLedger = errors.New("this server keeps saves of an abandoned history, which a drain does not hand over; run `mirrormesh recover merge` first")
 
 var errServicesStopping = errors.New("the server is stopping or restarting its services; repeat the command when it runs")
 
@@ -58,6 +61,8 @@ type ControlStatus struct {
 	StorageError string `json:"storage_error,omitempty"`
 	// DiskError is empty unless the disk keeps the server from voting.
 	DiskError string `json:"disk_error,omitempty"`
+	// AbandonedLedgers lists the directories of the abandoned histories that wait for `recover merge`.
+	AbandonedLedgers []string `json:"abandoned_ledgers,omitempty"`
 	// HistoryError is empty unless the server refuses changes because a peer holds another history.
 	HistoryError string `json:"history_error,omitempty"`
 }
@@ -83,8 +88,12 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	handle("GET "+ControlStatusRoute, n.buildControlStatus)
 	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
 	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
+		if n.abandoned.exist() {
+			return nil, errUnmergedLedger
+		}
 		return s.reportDrain(ctx)
 	})
+	handle("GET "+ControlMergeRoute, func(_ context.Context, s *Services) (any, error) { return n.abandoned.planMerge(s.Ledger.Current()) })
 	for method, isDraining := range map[string]bool{http.MethodPost: true, http.MethodDelete: false} {
 		handle(method+" "+ControlDrainRoute, func(_ context.Context, s *Services) (any, error) {
 			defer s.Repairer.RecordDrainStart()
@@ -172,6 +181,7 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
 	}
 	result.LastAdoption = s.Holdings.GetAdoptResult()
+	result.AbandonedLedgers, _ = n.abandoned.listPaths() // The log has that error.
 	result.DescriptorLimit = descriptors.ReadBudget().Limit
 	if err := s.Voter.GetDiskError(); err != nil {
 		result.DiskError = err.Error()

@@ -69,7 +69,8 @@ type node struct {
 	// observerURLs are the public URLs of the other servers when this process was superseded. Only supervise uses it.
 	observerURLs []string
 	// recovery is used by supervise, and by the services while supervise waits for them.
-	recovery recoveryState
+	recovery  recoveryState
+	abandoned *abandonedLedgers
 
 	// services is nil while they are stopped, and stopCause then says why.
 	services  atomic.Pointer[Services]
@@ -140,6 +141,7 @@ func newNode(configPath string, options Options) (n *node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.abandoned = &abandonedLedgers{directory: n.getLedgerDirectory(), genesis: n.archive.Genesis, options: n.getLedgerOptions(), logger: n.logger}
 	n.hook = newStateHook(n.config.StateHook, n.logger)
 	n.reloaded.Store(&n.config)
 	n.setStopCause(errors.New("the server is starting"))

@@ -104,6 +104,7 @@ func (n *node) findLaterLedger(ctx context.Context, afterEpoch uint64, checksFil
 
 // openLedger opens the ledger at the latest epoch that the data directory holds in any intact form.
 func (n *node) openLedger(ctx context.Context) (*ledger.Ledger, error) {
+	n.abandoned.migrate(n.config.DataDirectory)
 	directory := n.getLedgerDirectory()
 	store, err := ledger.Open(directory.Path, n.archive.Genesis, n.getLedgerOptions())
 	if err != nil {
@@ -272,10 +273,9 @@ func (n *node) finishRecovery(ctx context.Context, s *Services) error {
 			}
 		}
 	}
-	n.reportAbandonedLedgers(ctx, s)
-	var collector sync.WaitGroup
-	defer collector.Wait()
-	collector.Go(func() { n.collectPurgedLostFiles(ctx, s) })
+	var releaser sync.WaitGroup
+	defer releaser.Wait()
+	releaser.Go(func() { n.abandoned.releaseWhenMerged(ctx, s.Ledger, s.Holdings.RestorePins) })
 	// A further certificate shows that a quorum has the ledger's epoch, and no later one.
 	for s.Ledger.WaitForEpoch(ctx, s.Ledger.Current().Header.Epoch+1) == nil && !n.deleteDamagedLedgers(ctx, s) {
 		_ = wakeup.Sleep(ctx, firstLedgerRetryDelay)

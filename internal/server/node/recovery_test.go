@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"net/http"
 	"os"
@@ -13,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
@@ -113,16 +113,15 @@ func TestAbandonedBranchKeepsItsFilesAndListsItsChanges(t *testing.T) {
 	m.require(n.abandonLedger())
 	directory := m.joinPath("data", ledgerDirectory)
 	m.require(errors.Join(ledger.Discard(directory), os.Rename(original.joinPath("data", ledgerDirectory), directory)))
-	m.start(Options{})
-	m.waitUntil("the changes are reported", func() bool { return strings.Contains(m.readLog(), lostChangesName) })
-	var changes []lostChange
-	report, err := os.ReadFile(directory + ".abandoned-1/" + lostChangesName)
-	m.require(errors.Join(err, json.Unmarshal(report, &changes)))
-	if len(changes) != 2 || changes[0].Path != "copies/3" || changes[0].Change != "retired" || changes[1].Path != "fork/new" || changes[1].Change != "saved" {
-		t.Fatalf("changes=%+v, expected the retirement and the save", changes)
+	running := m.start(Options{})
+	m.waitUntil("the changes are reported", func() bool { return strings.Contains(m.readLog(), "recover merge") })
+	plan, err := running.abandoned.planMerge(running.services.Load().Ledger.Current())
+	m.require(err)
+	if actual, expected := changeset.ListPaths(slices.Concat(plan.Removals, plan.Additions)), []string{"copies/3", "fork/new"}; !slices.Equal(actual, expected) {
+		t.Errorf("paths=%q, expected the retirement and the save of %q", actual, expected)
 	}
-	if actual, err := os.ReadFile(directory + ".abandoned-1/" + changes[1].File); err != nil || string(actual) != "new" {
-		t.Errorf("file=%q has content=%q err=%v, expected the saved bytes", changes[1].File, actual, err)
+	if !m.hasObject([]byte("new")) {
+		t.Error("the saved bytes are deleted")
 	}
 }
 

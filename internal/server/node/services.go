@@ -155,7 +155,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 			}
 			return s.catalog.FindNewerPurges(ctx, state)
 		},
-		HasAbandonedLedger: n.hasUnreportedLedger,
+		HasAbandonedLedger: n.abandoned.exist,
 		Ready:              s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
