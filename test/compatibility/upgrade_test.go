@@ -50,7 +50,7 @@ func runShell(t *testing.T, script string, arguments ...string) {
 }
 
 // startReleasedMesh builds both versions, and starts every server from the release.
-func startReleasedMesh(t *testing.T) *upgradedMesh {
+func startReleasedMesh(t *testing.T, operatorCount, serverCount int) *upgradedMesh {
 	if *releaseRevision == "" {
 		t.Skip("needs -release REVISION and the Git history, and takes minutes")
 	}
@@ -69,7 +69,7 @@ func startReleasedMesh(t *testing.T) *upgradedMesh {
 	runShell(t, `git archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath -buildvcs=false -o "$3/" ./cmd/...`, *releaseRevision, t.TempDir(), m.releaseDirectory)
 	requireSuccess(t, os.Symlink(m.releaseDirectory, m.linkPath))
 	m.Network, err = testnet.Up(m.newContext(), testnet.Options{
-		Topology:  testnet.Topology{Seed: *seed, OperatorCount: 10, ServerCount: 14, Acceleration: *acceleration, Format: *releaseFormat},
+		Topology:  testnet.Topology{Seed: *seed, OperatorCount: operatorCount, ServerCount: serverCount, Acceleration: *acceleration, Format: *releaseFormat},
 		Directory: filepath.Join(directory, "mesh"), BinaryDirectory: m.linkPath, Attached: true, Environment: []string{"GOMAXPROCS=2"},
 	})
 	requireSuccess(t, err)
@@ -143,17 +143,31 @@ func (m *upgradedMesh) recordWorkload(phase, binaryDirectory string, recorderSee
 	return recordPath
 }
 
+// replacePrograms stops every server, and starts each from the current build.
+func (m *upgradedMesh) replacePrograms() {
+	names := testnet.Names(m.State().Servers)
+	requireSuccess(m.t, errors.Join(m.Stop(names...), os.Remove(m.linkPath), os.Symlink(m.currentDirectory, m.linkPath), m.Start(names...)))
+	requireSuccess(m.t, testnet.WaitUntilReady(m.newContext(), m.State().Servers))
+}
+
+// runProduct returns the standard output of a command that must succeed.
+func (m *upgradedMesh) runProduct(arguments ...string) string {
+	m.t.Helper()
+	output, err := m.RunProduct(m.newContext(), arguments...)
+	requireSuccess(m.t, err)
+	return string(output)
+}
+
 // downloadArchive returns a new directory with every live file.
 func (m *upgradedMesh) downloadArchive() string {
 	directory := filepath.Join(m.t.TempDir(), "copy")
-	_, err := m.RunProduct(m.newContext(), "get", "-r", "/", "-o", directory)
-	requireSuccess(m.t, err)
+	m.runProduct("get", "-r", "/", "-o", directory)
 	return directory
 }
 
 // The manual's procedure: stop every server, replace the programs, start the servers, and upgrade the format.
 func TestUpgradeKeepsEveryFileAndPromise(t *testing.T) {
-	m := startReleasedMesh(t)
+	m := startReleasedMesh(t, 10, 14)
 	releaseRecord := m.recordWorkload("released", m.releaseDirectory, *seed)
 	// A save follows every change that the stopped recorder left pending.
 	sourcePath, certificatePath := filepath.Join(t.TempDir(), "source"), filepath.Join(t.TempDir(), "certificate.json")
@@ -164,15 +178,12 @@ func TestUpgradeKeepsEveryFileAndPromise(t *testing.T) {
 	checkStoredData := func(phase string) {
 		m.requireAllStayVerified(phase)
 		runShell(t, `diff -r "$1" "$2"`, releasedCopy, m.downloadArchive())
-		_, err := m.RunProduct(m.newContext(), "certificate", "verify", certificatePath)
-		requireSuccess(t, err)
+		m.runProduct("certificate", "verify", certificatePath)
 	}
 
-	names := testnet.Names(m.State().Servers)
-	requireSuccess(t, errors.Join(m.Stop(names...), os.Remove(m.linkPath), os.Symlink(m.currentDirectory, m.linkPath), m.Start(names...)))
+	m.replacePrograms()
 	// An empty disk is refilled and a cheat is excluded in the old format.
 	mirrors := m.State().Select(func(server testnet.Server) bool { return !server.Voter })
-	requireSuccess(t, testnet.WaitUntilReady(m.newContext(), m.State().Servers))
 	requireSuccess(t, errors.Join(m.Wipe(mirrors[0].Name), m.SetByzantine("equivocate-inventory", mirrors[1].Name)))
 	requireSuccess(t, testnet.WaitForState(m.newContext(), m.State().Select(testnet.Server.IsResponsive), mirrors[1:2], testnet.StateExcluded))
 	requireSuccess(t, m.Kill(mirrors[1].Name))
@@ -180,8 +191,7 @@ func TestUpgradeKeepsEveryFileAndPromise(t *testing.T) {
 	_, err = m.Publish(m.newContext(), sourcePath, "refused")
 	requireUpgradeRefusal(t, err)
 
-	_, err = m.RunProduct(m.newContext(), "admin", "upgrade", "--key", m.State().AdminKey, "--yes")
-	requireSuccess(t, err)
+	m.runProduct("admin", "upgrade", "--key", m.State().AdminKey, "--yes")
 	checkStoredData("new format")
 	m.checkRecords(releaseRecord, m.recordWorkload("new workload", m.currentDirectory, *seed+1))
 }

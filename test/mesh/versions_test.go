@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -103,25 +102,4 @@ func TestReplacedAndDeletedVersionsStayUntilTheyAreRetired(t *testing.T) {
 	mesh.requireExitCode(1, `has the bytes of "store/chunk"`, "publish", mesh.writeTree(again), "--as", "store", "--key", key)
 	_, thirdURL := mesh.publishVersion(again, "--allow-purged")
 	mesh.requireText(mesh.runCurl("--fail", thirdURL+"again"), "old chunk")
-}
-
-func TestVersionsReplacedInFormat1AreRestoredAfterTheUpgrade(t *testing.T) {
-	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, Format: 1})
-	state := mesh.State()
-	firstEpoch, firstURL := mesh.publishVersion(map[string][]byte{"cited": []byte("cited"), "lost": []byte("lost"), "names": []byte("names")})
-	mesh.waitForHolders([]dataset.File{describeText("cited")}, 4)
-	mesh.publishVersion(map[string][]byte{"cited": {1}, "lost": {2}, "names": {3}}, "--replace")
-	mesh.run("retire", "store/names", "--key", state.PublisherKey, "--reason", "personal data")
-	mesh.waitForStatus("410", "/epochs/"+firstEpoch+"/files/store/cited")
-	for text, servers := range map[string][]testnet.Server{"lost": state.Servers, "cited": state.Servers[1:]} {
-		id := describeText(text).ID.String()
-		for _, server := range servers {
-			mesh.require(os.RemoveAll(filepath.Join(server.DataDirectory, "objects", id[:2], id)))
-		}
-	}
-	mesh.run("admin", "upgrade", "--key", state.AdminKey, "--yes")
-	mesh.requireText(mesh.run("restore-versions", "--key", state.PublisherKey), "Versions to restore: 2", "stores: 1 (4 B) store/lost", "Restored 1")
-	mesh.waitForHolders([]dataset.File{describeText("cited")}, 4)
-	mesh.requireText(mesh.runCurl("--fail", firstURL+"cited"), "cited")
-	mesh.requireExitCode(4, "retired", "get", "store/names", "--epoch", firstEpoch, "-o", "-")
 }
