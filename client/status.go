@@ -72,7 +72,8 @@ func (*boundedList) UnmarshalJSON(data []byte) error {
 func parseStatus(data []byte) (status Status, err error) {
 	var lists struct {
 		Consensus struct {
-			MissingVoters boundedList `json:"missing_voters"`
+			MissingVoters    boundedList `json:"missing_voters"`
+			MissingWitnesses boundedList `json:"missing_witnesses"`
 		}
 		Repair struct {
 			Shards boundedList `json:"shards_at_risk"`

@@ -32,7 +32,7 @@ type Status struct {
 
 // Consensus describes the work on the next epoch.
 type Consensus struct {
-	// Phase is this server's own part: "not-voting", "restarting", "idle", "voting" or "stalled".
+	// Phase is this server's own part: "not-voting", "restarting", "incomplete", "idle", "voting" or "stalled".
 	Phase              string `json:"phase"`
 	Round              uint64 `json:"round"`
 	IsStalled          bool   `json:"stalled"`
@@ -43,12 +43,25 @@ type Consensus struct {
 	// QuorumMargin is the number of further voters that may fail. It is negative without a quorum.
 	QuorumMargin  int      `json:"quorum_margin"`
 	MissingVoters []Server `json:"missing_voters"`
+	// WitnessCount is the number of servers that store a sole voter's locks. A majority of them is part of the quorum.
+	WitnessCount     int      `json:"witness_count,omitempty"`
+	MissingWitnesses []Server `json:"missing_witnesses,omitempty"`
 	// LacksReceiptQuorum means that too few operators are online to store a new file.
 	LacksReceiptQuorum bool `json:"lacks_receipt_quorum,omitempty"`
 	// FullOperators names the operators whose online servers are all full, if a new file needs a copy at one of them.
 	FullOperators []string `json:"full_operators,omitempty"`
 	// UnavailableOperators is the same for those whose servers with space all drain or fail reads of their public URL.
 	UnavailableOperators []string `json:"unavailable_operators,omitempty"`
+}
+
+// CountLackingWitnesses returns how many witnesses must return before the sole voter can save.
+func (c Consensus) CountLackingWitnesses() int {
+	return max(0, len(c.MissingWitnesses)-c.WitnessCount/2)
+}
+
+// CountAvailableVoters returns the number of voters that are not missing.
+func (c Consensus) CountAvailableVoters() int {
+	return c.QuorumSize + c.QuorumMargin + c.CountLackingWitnesses()
 }
 
 // Repair describes the replication of the archive. Holders are audited, distinct operators.

@@ -110,7 +110,7 @@ func describeDrain(status holdings.DrainStatus) string {
 		return line + "; some servers have not attested since the drain began"
 	}
 	if status.MissingVoterCount > 0 && !status.IsVoteRequired {
-		line += fmt.Sprintf("; without this server, a quorum needs %d more voters that are verified and not draining", status.MissingVoterCount)
+		line += fmt.Sprintf("; without this server, a quorum needs %d more voters or witnesses that are verified and not draining", status.MissingVoterCount)
 	}
 	if status.LacksReceipts && !status.IsReceiptRequired {
 		line += "; without this server, a save needs receipts from more operators that are verified, not draining and not full"

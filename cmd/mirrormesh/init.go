@@ -13,7 +13,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -158,9 +157,7 @@ func runInit(command *cobra.Command, global *globalOptions, flags *initFlags, di
 		}
 	}
 	archive := trustfile.File{Genesis: genesis, ServerURLs: []string{flags.config.Public.URL}}
-	// Nothing else writes an anchor of epoch 0, so a founder that loses its data never begins the archive again.
-	anchor := trustfile.Anchor{ArchiveID: genesis.ArchiveID(), Checkpoint: certificate.GenesisCheckpoint(genesis)}
-	publicFiles := map[string][]byte{archiveFileName: archive.Encode(), trustfile.GetAnchorPath(serverKeyFileName): anchor.Encode()}
+	publicFiles := map[string][]byte{archiveFileName: archive.Encode()}
 	if err := flags.writeFiles(directory, genesis.ArchiveID(), publicFiles, keys); err != nil {
 		return err
 	}

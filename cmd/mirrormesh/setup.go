@@ -195,7 +195,20 @@ func (f *setupFlags) writeFiles(directory string, archiveID signing.Hash, public
 		}
 	}
 	if err == nil {
+		err = createAnchor(directory)
+	}
+	if err == nil {
 		err = durable.CreateFile(filepath.Join(directory, configFileName), f.config.Encode(), 0o644)
 	}
 	return err
+}
+
+// createAnchor records that the server key in directory has signed nothing. Only the creation of that key may
+// do so, or a server that has lost its data would count as intact.
+func createAnchor(directory string) error {
+	archive, err := trustfile.Load(filepath.Join(directory, archiveFileName))
+	if err != nil {
+		return err
+	}
+	return trustfile.NewAnchor(archive.Genesis).Save(trustfile.GetAnchorPath(filepath.Join(directory, serverKeyFileName)))
 }

@@ -105,17 +105,22 @@ func printRepairStatus(output io.Writer, status client.Status) {
 
 func printConsensus(output io.Writer, status client.Status) {
 	consensus := status.Consensus
-	availableCount := consensus.QuorumSize + consensus.QuorumMargin
+	availableCount := consensus.CountAvailableVoters()
 	switch {
 	case status.IsUnconfirmed:
 		printLine(output, "Quorum\tLOST at this mirror: it reaches too few of the %d voters, %d needed.", consensus.VoterCount, consensus.QuorumSize)
 	case status.MissingEpoch != 0:
 		printLine(output, "Quorum\tUnknown at this mirror: the voters have certified epoch %d, which it lacks.", status.MissingEpoch)
 		return
+	case consensus.CountLackingWitnesses() > 0:
+		printLine(output, "Quorum\tLOST: the only voter lacks its witnesses. Start them, or run 'mirrormesh recover' if they are lost. Reads and repair continue; changes wait.")
 	case consensus.QuorumMargin >= 0:
 		printLine(output, "Quorum\t%d of %d voters available, %d needed: margin %d", availableCount, consensus.VoterCount, consensus.QuorumSize, consensus.QuorumMargin)
 	default:
 		printLine(output, "Quorum\tLOST: %d of %d voters available, %d needed. Reads and repair continue; changes wait.", availableCount, consensus.VoterCount, consensus.QuorumSize)
+	}
+	if count := consensus.WitnessCount; count > 0 {
+		printLine(output, "Witnesses\t%d of %d available, %d needed", count-len(consensus.MissingWitnesses), count, count/2+1)
 	}
 	if consensus.LacksReceiptQuorum {
 		printLine(output, "Publishing\tBLOCKED: too few operators are online to store the copies of a new file.")
@@ -131,5 +136,8 @@ func printConsensus(output io.Writer, status client.Status) {
 	}
 	for _, missing := range consensus.MissingVoters {
 		printLine(output, "Missing voter\t%s", escapeText(missing.Operator+", server "+missing.Name+": "+missing.Reason))
+	}
+	for _, missing := range consensus.MissingWitnesses {
+		printLine(output, "Missing witness\t%s", escapeText(missing.Operator+", server "+missing.Name+": "+missing.Reason))
 	}
 }

@@ -32,8 +32,6 @@ type Store struct {
 	logger *slog.Logger
 	// isLost is set if the process started without a valid file, and isAbsent if it had none.
 	isLost, isAbsent bool
-	// archiveHeader is the header of the archive file's checkpoint.
-	archiveHeader certificate.Header
 	// hasSoleFounder is set if the genesis has one voter.
 	hasSoleFounder bool
 
@@ -58,7 +56,7 @@ func Open(path string, archive trustfile.File, logger *slog.Logger) (*Store, err
 	err := durable.RetryRead(func() (err error) { loaded, err = trustfile.LoadAnchor(path, archive.ArchiveID); return err })
 	store := &Store{
 		path: path, logger: logger, isLost: err != nil, isAbsent: errors.Is(err, fs.ErrNotExist),
-		archiveHeader: archive.Checkpoint.Header, hasSoleFounder: len(archive.Genesis.Members.VoterSet()) == 1,
+		hasSoleFounder: len(archive.Genesis.Members.VoterSet()) == 1,
 	}
 	if store.isLost && !store.isAbsent {
 		if durable.MayBeIntact(err) {
@@ -66,7 +64,7 @@ func Open(path string, archive trustfile.File, logger *slog.Logger) (*Store, err
 		}
 		logger.Warn("ignoring the anchor file", "error", err)
 	}
-	if header := store.archiveHeader; store.isLost || (header.Epoch > loaded.Checkpoint.Header.Epoch && header.Hash() != loaded.LostHeaderHash) {
+	if header := archive.Checkpoint.Header; store.isLost || (header.Epoch > loaded.Checkpoint.Header.Epoch && header.Hash() != loaded.LostHeaderHash) {
 		loaded.ArchiveID, loaded.Checkpoint, loaded.Commits = archive.ArchiveID, archive.Checkpoint, archive.Chain.Latest.Commits
 	}
 	_, markerErr := os.Lstat(path + emptiedSuffix)
@@ -95,11 +93,6 @@ func (s *Store) Get() trustfile.Anchor { return *s.current.Load() }
 // IsLost reports whether the process started without a valid file.
 func (s *Store) IsLost() bool { return s.isLost }
 
-// IsFromArchiveFile reports whether the checkpoint is that of the archive file.
-func (s *Store) IsFromArchiveFile() bool {
-	return s.archiveHeader.Epoch > 0 && s.Get().Checkpoint.Header == s.archiveHeader
-}
-
 // RequiredEpoch returns the epoch that the ledger must reach before the server votes or answers.
 func (s *Store) RequiredEpoch() uint64 {
 	anchor := s.Get()
@@ -118,20 +111,26 @@ func (s *Store) GetSaveError() error {
 	return nil
 }
 
-// SaveCheckpoint replaces the checkpoint, its commits, which may be absent, and the peers' addresses.
+// SaveCheckpoint replaces the peers' addresses and, if its epoch is later, the checkpoint and its commits, which may be absent.
 func (s *Store) SaveCheckpoint(checkpoint certificate.Checkpoint, commits certificate.Quorum, peerAddresses map[signing.PublicKey]string) error {
 	return s.update(func(anchor *trustfile.Anchor) {
-		anchor.Checkpoint, anchor.Commits, anchor.PeerAddresses = checkpoint, commits, peerAddresses
+		raiseCheckpoint(anchor, checkpoint, commits)
+		anchor.PeerAddresses = peerAddresses
 	})
+}
+
+func raiseCheckpoint(anchor *trustfile.Anchor, checkpoint certificate.Checkpoint, commits certificate.Quorum) {
+	if checkpoint.Header.Epoch > anchor.Checkpoint.Header.Epoch {
+		anchor.Checkpoint, anchor.Commits = checkpoint, commits
+	}
 }
 
 // SaveVoting syncs voting, and raises the checkpoint to parent, the certified epoch before its lock.
 // The caller signs for that lock only after a nil result.
 func (s *Store) SaveVoting(voting epoch.Anchor, parent certificate.Checkpoint, commits certificate.Quorum) error {
 	err := s.update(func(anchor *trustfile.Anchor) {
-		if anchor.Voting = voting; parent.Header.Epoch > anchor.Checkpoint.Header.Epoch {
-			anchor.Checkpoint, anchor.Commits = parent, commits
-		}
+		raiseCheckpoint(anchor, parent, commits)
+		anchor.Voting = voting
 	})
 	if minEpoch := s.Get().MinVotingEpoch; err == nil && voting.LockRank > 0 && voting.LockEpoch < minEpoch {
 		return fmt.Errorf("epoch=%d precedes the recovery record of epoch=%d, which this server has signed", voting.LockEpoch, minEpoch)
@@ -145,11 +144,11 @@ func (s *Store) StopVotingBefore(firstEpoch uint64) error {
 	return s.update(func(anchor *trustfile.Anchor) { anchor.MinVotingEpoch = max(anchor.MinVotingEpoch, firstEpoch) })
 }
 
-// StartGeneration moves the anchor to first, the first header of a record that this server has signed, and makes
-// it complete. It does nothing if the anchor has reached that epoch. Call it while no voter runs.
+// StartGeneration moves the anchor to first, the first header of a record that this server's operator has signed or
+// accepted, and makes it complete. It does nothing once the anchor names a later epoch. Call it while no voter runs.
 func (s *Store) StartGeneration(first certificate.Checkpoint) error {
 	return s.update(func(anchor *trustfile.Anchor) {
-		if anchor.Checkpoint.Header.Epoch < first.Header.Epoch {
+		if max(anchor.Checkpoint.Header.Epoch, anchor.Voting.LockEpoch) <= first.Header.Epoch {
 			anchor.Checkpoint, anchor.Commits, anchor.Voting = first, certificate.Quorum{}, epoch.Anchor{}
 		}
 	})

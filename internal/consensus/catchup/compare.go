@@ -58,7 +58,7 @@ func (s *Service) buildLedgerPosition(state *ledger.State) certificate.Position 
 
 // buildPosition describes the server's newest header, which is the anchor's while the ledger at state is behind that.
 func (s *Service) buildPosition(state *ledger.State) certificate.Position {
-	own, anchor := s.buildLedgerPosition(state), s.anchor.getCheckpoint()
+	own, anchor := s.buildLedgerPosition(state), s.anchor.Get().Checkpoint
 	if anchor.Header.Epoch <= state.Header.Epoch {
 		return own
 	}
@@ -140,7 +140,7 @@ func (s *Service) fetchWholeChain(ctx context.Context, ownEpoch uint64, peer sig
 
 // applyDecision acts on a decision about chain, which peer has sent, for own while the ledger was at state.
 func (s *Service) applyDecision(state *ledger.State, own certificate.Position, peer signing.PublicKey, chain certificate.Chain, decision certificate.Decision) {
-	if decision.Action > certificate.Import && membership.GetGeneration(s.anchor.getCheckpoint().Header.Epoch) > membership.GetGeneration(own.Header.Epoch) {
+	if decision.Action > certificate.Import && membership.GetGeneration(s.anchor.Get().Checkpoint.Header.Epoch) > membership.GetGeneration(own.Header.Epoch) {
 		if own.Header == state.Header && s.ledger.Current() == state {
 			s.changeHistory(nil, fmt.Errorf("%w: the anchor has followed a recovery that lost epoch=%d", ErrObsoleteLedger, state.Header.Epoch))
 		}
@@ -195,7 +195,7 @@ func (s *Service) DescribeConflicts() (descriptions []string) {
 
 // checkAnchor halts the server if the anchor, or the archive file that it came from, contradicts the ledger in its generation.
 func (s *Service) checkAnchor() {
-	state, anchor := s.ledger.Current(), s.anchor.current.Load()
+	state, anchor := s.ledger.Current(), s.anchor.Get()
 	header := anchor.Checkpoint.Header
 	if header.Epoch > state.Header.Epoch || membership.GetGeneration(header.Epoch) < membership.GetGeneration(state.Header.Epoch) {
 		return

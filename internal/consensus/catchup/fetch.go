@@ -46,7 +46,7 @@ var errNoProof = errors.New("the answer proves no epoch")
 // fetchNewerEpoch moves the ledger past state with the help of claim.peer, and names the means.
 func (s *Service) fetchNewerEpoch(ctx context.Context, state *ledger.State, claim hint) (string, error) {
 	maxGap := min(max(maxReplayedVoteCount/len(state.Voters), minReplayedEpochCount), maxReplayedEpochCount)
-	if claim.epoch-state.Header.Epoch <= uint64(maxGap) && state.Header.Epoch >= s.anchor.getCheckpoint().Header.Epoch {
+	if claim.epoch-state.Header.Epoch <= uint64(maxGap) && state.Header.Epoch >= s.anchor.Get().Checkpoint.Header.Epoch {
 		err := s.fetchNextEpoch(ctx, state, claim.peer)
 		// A peer that imported the epoch has no change set for it, but has its pages.
 		if _, isRefused := errors.AsType[*transport.RemoteError](err); !isRefused {

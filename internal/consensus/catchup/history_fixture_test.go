@@ -38,7 +38,9 @@ func (s server) importFromPeer(ctx context.Context, peer server) error {
 
 // moveAnchor puts the anchor at the epoch of source.
 func (s server) moveAnchor(t *testing.T, source *ledgertest.Ledger) {
-	s.anchor.save(t.Context(), source.Current().Checkpoint(), nil)
+	if err := s.anchor.SaveCheckpoint(source.Current().Checkpoint(), certificate.Quorum{}, nil); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // compareWith returns the action that s has taken after a comparison with peer. It imports nothing.

@@ -8,37 +8,22 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
-// runUntilVoting reports whether s may vote after an hour in a synctest bubble.
-func (s server) runUntilVoting(t *testing.T) bool {
+// runUntilReady reports whether s is ready after an hour in a synctest bubble.
+func (s server) runUntilReady(t *testing.T) bool {
 	s.start(t)
 	select {
-	case <-s.ReadyToVote():
+	case <-s.Ready():
 		return true
 	case <-time.After(time.Hour):
 		return false
 	}
-}
-
-func TestKnownIssueIsolatedSnapshotForks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		founded := membershiptest.New(1, 1)
-		original, snapshot := ledgertest.Open(t, founded), ledgertest.Open(t, founded)
-		original.Followers = []*ledger.Ledger{snapshot.Ledger}
-		original.Advance()
-		original.Followers = nil
-		publishFiles(original, "saved", 1)
-		restored := joinServer(t, newMesh(t), 0, snapshot, nil)
-		restored.downtime = 24 * time.Hour
-		canVote := restored.runUntilVoting(t)
-		knownissue.ExpectFailure(t, !canVote, "canVote=%t at epoch=%d of an archive at epoch=%d", canVote, restored.getEpoch(), original.Current().Header.Epoch)
-	})
 }
 
 func TestKnownIssueVoterDeniesItsCommit(t *testing.T) {
@@ -76,11 +61,11 @@ func TestKnownIssueMovedFounderFindsNoPeer(t *testing.T) {
 		}
 		close(peer.ready)
 		founder := joinServer(t, mesh, 0, empty, nil)
-		if founder.anchor, err = OpenAnchorStore(filepath.Join(t.TempDir(), "anchor.json"), initialFile, slog.New(slog.DiscardHandler)); err != nil {
+		if founder.anchor, err = anchor.Open(filepath.Join(t.TempDir(), "anchor.json"), initialFile, slog.New(slog.DiscardHandler)); err != nil {
 			t.Fatal(err)
 		}
-		canVote := founder.runUntilVoting(t)
-		knownissue.ExpectFailure(t, canVote, "canVote=%t at epoch=%d after an hour", canVote, founder.getEpoch())
+		isReady := founder.runUntilReady(t)
+		knownissue.ExpectFailure(t, isReady, "isReady=%t at epoch=%d after an hour", isReady, founder.getEpoch())
 		founder.ComparePeer(t.Context(), peerKey)
 		founder.waitUntilEqual(t, current) // Contact is all that it lacks.
 	})

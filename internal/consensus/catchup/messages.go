@@ -41,8 +41,6 @@ type status struct {
 	Lease *lease.Grant `cbor:"8,keyasint,omitempty"`
 	// HeaderHash is that of Epoch. It is present only in the answer to headerRequest.
 	HeaderHash *signing.Hash `cbor:"9,keyasint,omitempty"`
-	// MayBeRestored means that the server is in its restore delay. It too is present only in the answer to headerRequest.
-	MayBeRestored bool `cbor:"10,keyasint,omitempty"`
 
 	// latency is the time that the call took. It is not transmitted.
 	latency time.Duration
@@ -123,9 +121,9 @@ func callPeer[Response any](ctx context.Context, s *Service, peer signing.Public
 }
 
 func (s *Service) getStatus() status {
-	// This precedes the reads of the epoch and the lock, which the voter updates first. A sole voter has nobody to ask.
+	// This precedes the reads of the epoch and the lock, which the voter updates first.
 	hasUnknownVotes, voters := s.ledger.HasUnknownVotes(), s.ledger.Current().Voters
-	isRecovering := slices.Contains(voters, s.self) && ((len(voters) > 1 && hasUnknownVotes) || (len(voters) == 1 && s.anchor.IsEmptied()))
+	isRecovering := slices.Contains(voters, s.self) && hasUnknownVotes
 	epoch := s.getEpoch()
 	// Since that read, the voter may have committed an epoch that a peer had already certified, and locked the next.
 	hasLock := s.ledger.HasLock(epoch+1) || (len(voters) > 1 && s.ledger.GetLockedHeader().Epoch > epoch)
@@ -138,7 +136,6 @@ func (s *Service) answerStatus(request statusRequest) status {
 		answer.Lease = s.ledger.Leases().IssueGrant(time.Now(), answer.Epoch)
 	}
 	if slices.Equal(request, headerRequest) {
-		answer.MayBeRestored = s.mayBeRestored.Load()
 		if stored, err := s.ledger.Certificate(answer.Epoch); err == nil {
 			answer.HeaderHash = new(stored.Header.Hash())
 		}

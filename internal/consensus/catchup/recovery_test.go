@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
@@ -266,7 +267,7 @@ func TestDamagedAnchorRefusesDescendantsOfAFutureDatedBackup(t *testing.T) {
 		file := trustfile.File{Genesis: archive.Genesis, ArchiveID: archive.ID, Checkpoint: certificate.GenesisCheckpoint(archive.Genesis)}
 		err := os.WriteFile(path, nil, 0o600)
 		if err == nil {
-			voter.anchor, err = OpenAnchorStore(path, file, slog.New(slog.DiscardHandler))
+			voter.anchor, err = anchor.Open(path, file, slog.New(slog.DiscardHandler))
 		}
 		if err != nil {
 			t.Fatal(err)

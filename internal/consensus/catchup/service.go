@@ -10,9 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -36,7 +35,7 @@ type Config struct {
 	Self      signing.PublicKey
 	Ledger    *ledger.Ledger
 	Network   transport.Network
-	Anchor    *AnchorStore
+	Anchor    *anchor.Store
 	Addresses AddressBook
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer
@@ -45,10 +44,6 @@ type Config struct {
 	// Prepare runs once the ledger has caught up, and restores whatever else answers depend on.
 	// [Service.Ready] is closed after it.
 	Prepare func(context.Context)
-	// Downtime is how long ago the data directory was last in use.
-	Downtime time.Duration
-	// DataDirectory holds the marker of an emptied server if the directory of Anchor cannot be written.
-	DataDirectory string
 }
 
 // Service is safe for concurrent use.
@@ -56,7 +51,7 @@ type Service struct {
 	self      signing.PublicKey
 	ledger    *ledger.Ledger
 	network   transport.Network
-	anchor    *AnchorStore
+	anchor    *anchor.Store
 	addresses AddressBook
 	logger    *slog.Logger
 
@@ -77,14 +72,7 @@ type Service struct {
 	// hinted wakes a goroutine of Run.
 	hinted         chan struct{}
 	ready, stopped chan struct{}
-	readyToVote    chan struct{}
-	downtime       time.Duration
 	prepare        func(context.Context)
-	// mayBeRestored is set from the start until a ready peer without it has answered, or the restore delay
-	// has passed. A mirror then keeps it until an epoch that is dated after its start.
-	mayBeRestored atomic.Bool
-	// awaitedServers is the result of [Service.ListAwaitedServers].
-	awaitedServers atomic.Pointer[[]signing.PublicKey]
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
 	// verificationCount is the number of answers whose certificates are being verified.
@@ -117,8 +105,8 @@ func New(config Config) (*Service, error) {
 		peers: peerTable{operators: map[int]*operatorRecord{}},
 		halts: cmp.Or(config.Halts, &HaltStore{}), generation: membership.GetGeneration(config.Ledger.Current().Header.Epoch),
 		hinted: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),
-		readyToVote: make(chan struct{}), downtime: config.Downtime, prepare: config.Prepare,
-		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
+		prepare: config.Prepare,
+		newer:   newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
 		locationLimiter:    rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
 		certificateFetches: make(chan struct{}, maxCertificateFetchCount),
 		syncs: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -129,10 +117,7 @@ func New(config Config) (*Service, error) {
 		}),
 	}
 	if s.anchor == nil {
-		s.anchor = newAnchorStore("", trustfile.Anchor{Checkpoint: certificate.GenesisCheckpoint(s.ledger.Genesis())}, s.logger)
-	}
-	if err := s.anchor.detectEmptiedServer(s.getEpoch(), config.DataDirectory); err != nil {
-		return nil, fmt.Errorf("create the catch-up service: %w", err)
+		s.anchor = anchor.NewInMemory(trustfile.NewAnchor(s.ledger.Genesis()))
 	}
 	if s.addresses == nil {
 		s.addresses = emptyAddressBook{}
@@ -154,29 +139,26 @@ func (s *Service) Run(ctx context.Context) error {
 	workerCtx, cancel := context.WithCancel(ctx)
 	defer workers.Wait()
 	defer cancel()
-	for _, work := range []func(context.Context){s.followHints, s.serveRefreshes, s.becomeReady, s.confirmEmptiedLedger, s.maintainAnchor, s.comparePeers, s.contactOldestServer, s.watchGeneration} {
+	for _, work := range []func(context.Context){s.followHints, s.serveRefreshes, s.becomeReady, s.maintainAnchor, s.comparePeers, s.contactOldestServer, s.watchGeneration} {
 		workers.Go(func() { work(workerCtx) })
 	}
 	select {
 	case <-ctx.Done():
 		// The ledger may have failed, and no earlier epoch may replace it.
-		if state, anchor := s.ledger.Current(), s.anchor.current.Load(); state.Header.Epoch > anchor.Checkpoint.Header.Epoch {
-			s.anchor.saveWithCommits(context.WithoutCancel(ctx), state.Checkpoint(), state.Certificate.Commits, anchor.PeerAddresses)
+		if state, saved := s.ledger.Current(), s.anchor.Get(); state.Header.Epoch > saved.Checkpoint.Header.Epoch {
+			_ = s.anchor.SaveCheckpoint(state.Checkpoint(), state.Certificate.Commits, saved.PeerAddresses) // The store reports a failure.
 		}
 		return nil
 	case change := <-s.historyChanges:
-		cancel() // maintainAnchor must not overwrite the target.
 		if change.target != nil {
-			s.anchor.save(context.WithoutCancel(ctx), *change.target, s.listPeerAddresses(s.ledger.Current()))
+			_ = s.anchor.SaveCheckpoint(*change.target, certificate.Quorum{}, s.listPeerAddresses(s.ledger.Current())) // The store reports a failure.
 		}
 		return change.err
 	}
 }
 
 func (s *Service) becomeReady(ctx context.Context) {
-	startedAt := time.Now()
-	s.mayBeRestored.Store(true)
-	if !s.waitUntilCurrent(ctx, startedAt) || !s.waitForAllServers(ctx, startedAt) {
+	if !s.waitUntilCurrent(ctx, time.Now()) {
 		return
 	}
 	if s.prepare != nil {
@@ -187,17 +169,6 @@ func (s *Service) becomeReady(ctx context.Context) {
 	}
 	s.logger.Info("caught up", "epoch", s.getEpoch())
 	close(s.ready)
-	if !s.waitForCurrentPeer(ctx, startedAt) {
-		return
-	}
-	close(s.readyToVote)
-	// Later voters dial only the oldest server, so a mirror learns nothing from a silent delay.
-	if state := s.ledger.Current(); s.computeRestoreDelay() > 0 && !slices.Contains(state.Voters, s.self) {
-		for s.mayBeRestored.Load() && !state.Header.Time().After(startedAt) && s.ledger.WaitForEpoch(ctx, state.Header.Epoch+1) == nil {
-			state = s.ledger.Current()
-		}
-	}
-	s.mayBeRestored.Store(false)
 }
 
 // Notify reports an unproven claim that peer holds epoch. It never blocks.
@@ -211,9 +182,6 @@ func (s *Service) Notify(peer signing.PublicKey, epoch uint64) {
 // Ready is closed once the ledger has the newest epoch that the reachable peers can prove. If no
 // peer answers, it is closed after a few seconds, unless the ledger is empty or behind the anchor.
 func (s *Service) Ready() <-chan struct{} { return s.ready }
-
-// ReadyToVote is closed with Ready, or at the end of the restore delay if Ready did not wait for that.
-func (s *Service) ReadyToVote() <-chan struct{} { return s.readyToVote }
 
 // IsImporting reports whether the manifest of a verified later epoch is being fetched.
 func (s *Service) IsImporting() bool { return s.importCount.Load() > 0 }

@@ -12,8 +12,6 @@ import (
 
 const (
 	startRetryInterval = 100 * time.Millisecond
-	// currentPeerPollInterval spaces the polls of a server that is ready and in its restore delay.
-	currentPeerPollInterval = time.Second
 	// After partialStartDelay, answers from servers that are themselves starting suffice, and a sole
 	// server needs none. By then the voters of a later membership have dialed the oldest server.
 	// After isolatedStartDelay no answer is needed, unless the ledger is empty.
@@ -22,37 +20,6 @@ const (
 	// maxStartFetchCount bounds the polls that find a newer epoch, since a busy archive always has one.
 	maxStartFetchCount = 3
 )
-
-// computeRestoreDelay returns how long a server that reaches no current peer waits to be dialed. If its
-// whole machine was restored, the archive can have gained other voters only during its downtime.
-func (s *Service) computeRestoreDelay() time.Duration {
-	if s.getEpoch() == 0 {
-		return 0
-	}
-	return min(s.downtime, s.ledger.Genesis().Policy.EpochInterval/2)
-}
-
-// pollForStart is poll, and records an answer from a peer that is ready and past its own restore delay.
-func (s *Service) pollForStart(ctx context.Context, candidates []signing.PublicKey) []peerStatus {
-	answers := s.pollUntil(ctx, headerRequest, candidates, startPeerCount, func([]peerStatus) bool { return true }, nil)
-	if slices.ContainsFunc(answers, func(answer peerStatus) bool { return answer.IsReady && !answer.MayBeRestored }) {
-		s.mayBeRestored.Store(false)
-	}
-	return answers
-}
-
-// isInRestoreDelay reports whether a server that started at startedAt still waits for a current peer.
-func (s *Service) isInRestoreDelay(startedAt time.Time) bool {
-	return s.mayBeRestored.Load() && time.Since(startedAt) < s.computeRestoreDelay()
-}
-
-// waitForCurrentPeer returns at the end of the restore delay. It is false if ctx ended first.
-func (s *Service) waitForCurrentPeer(ctx context.Context, startedAt time.Time) bool {
-	for s.isInRestoreDelay(startedAt) && wakeup.Sleep(ctx, min(currentPeerPollInterval, s.computeRestoreDelay()-time.Since(startedAt))) == nil {
-		s.pollForStart(ctx, s.pickPeers(refreshPeerCount))
-	}
-	return ctx.Err() == nil
-}
 
 // waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first, or if the ledger is obsolete.
 func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) bool {
@@ -64,7 +31,7 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) boo
 			candidates = append(candidates, slices.DeleteFunc(s.introduceAnchorPeers(), isPicked)...)
 			rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 		}
-		answers := s.pollForStart(ctx, candidates)
+		answers := s.pollUntil(ctx, headerRequest, candidates, startPeerCount, func([]peerStatus) bool { return true }, nil)
 		for _, answer := range answers {
 			claimedEpoch = max(claimedEpoch, answer.Epoch)
 			if answer.IsReady {
@@ -82,8 +49,6 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) boo
 		elapsed, epoch := time.Since(startedAt), s.getEpoch()
 		switch {
 		case epoch < s.anchor.RequiredEpoch():
-		// An operator who deletes the anchor asks for the data directory to be served, so only the vote waits.
-		case s.isInRestoreDelay(startedAt) && !s.anchor.isLost && slices.Contains(s.ledger.Current().Voters, s.self):
 		case s.comparisonCount.Load() > 0 && (elapsed < isolatedStartDelay || (readyCount == 0 && s.importCount.Load() > 0)):
 		case epoch == 0 && claimedEpoch > 0 && elapsed < isolatedStartDelay:
 		case readyCount >= min(2, max(1, state.Members.StoringOperatorCount()-1)),

@@ -25,7 +25,8 @@ func (s *Service) claimVotes(ctx context.Context) {
 		} else if vacantSince.IsZero() {
 			vacantSince = time.Now()
 		}
-		if isCandidate && s.isClaimDue(state.Members, operator, vacantSince) {
+		// A server that has lost its anchor could be the only voter of the next epoch, and never finish Restart.
+		if isCandidate && !s.config.Anchor.Get().Voting.IsIncomplete && s.isClaimDue(state.Members, operator, vacantSince) {
 			s.submitClaim(ctx, operator.Name, state.Header.Epoch)
 		}
 		select {
@@ -81,11 +82,8 @@ func (s *Service) precedesDrainingVoter(operator membership.Operator) bool {
 func (s *Service) submitClaim(ctx context.Context, operatorName string, caughtUpEpoch uint64) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for _, check := range []func(context.Context) error{s.config.CheckInbound, s.config.ConfirmLedger} {
-		if check == nil {
-			continue
-		}
-		if err := check(ctx); err != nil {
+	if s.config.CheckInbound != nil {
+		if err := s.config.CheckInbound(ctx); err != nil {
 			s.config.Logger.Warn("not claiming the operator's vote", "operator", operatorName, "error", err)
 			return
 		}

@@ -9,10 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
@@ -36,6 +38,7 @@ type server struct {
 	ledger     *ledger.Ledger
 	follower   *catchup.Service
 	fileSystem vfs.FS
+	anchor     *anchor.Store
 	stop       func()
 }
 
@@ -63,7 +66,7 @@ func (c *cluster) newServer() *server {
 	if err := fileSystem.MkdirAll("/data", 0o755); err != nil {
 		c.t.Fatal(err)
 	}
-	return &server{ledger: ledgertest.Open(c.t, c.archive).Ledger, fileSystem: fileSystem}
+	return &server{ledger: ledgertest.Open(c.t, c.archive).Ledger, fileSystem: fileSystem, anchor: anchor.NewInMemory(trustfile.NewAnchor(c.archive.Genesis))}
 }
 
 func (c *cluster) close() {
@@ -88,7 +91,7 @@ func (c *cluster) start(serverIndex int) {
 	config := Config{
 		DataDirectory: "/data", FileSystem: s.fileSystem, ArchiveID: c.archive.ID, Key: c.archive.ServerKeys[serverIndex],
 		Incarnation: signing.NewIncarnation(), Policy: c.archive.Genesis.Policy, Ledger: s.ledger, Network: network,
-		NotifyEpoch: follower.Notify, Refresh: follower.Refresh,
+		NotifyEpoch: follower.Notify, Refresh: follower.Refresh, Anchor: s.anchor,
 	}
 	if c.configure != nil {
 		c.configure(serverIndex, &config)

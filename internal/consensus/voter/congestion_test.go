@@ -100,3 +100,50 @@ func TestBulkChangesAreCertifiedOverCongestedLinks(t *testing.T) {
 		}
 	})
 }
+
+func TestReplicationQueriesEachPairABoundedNumberOfTimes(t *testing.T) {
+	const voterCount = 10
+	var sentBytes, queryCount atomic.Int64
+	configure := func(serverIndex int, config *Config) {
+		limitUplinks(125_000, &sentBytes)(serverIndex, config)
+		config.Network = interceptingNetwork{Network: config.Network, wrap: func(method string, handler transport.Handler) transport.Handler {
+			return func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+				if method == MethodQueryChanges {
+					queryCount.Add(1)
+				}
+				return handler(ctx, from, request)
+			}
+		}}
+	}
+	runCluster(t, voterCount, voterCount, configure, func(c *cluster) {
+		c.activateReplication()
+		c.submit(0, c.newLargeChange(300), 5*time.Minute)
+		if actual := queryCount.Load(); actual == 0 || actual > 2*voterCount*voterCount {
+			t.Errorf("queryCount=%d, expected at most two for each ordered pair of %d voters", actual, voterCount)
+		}
+	})
+}
+
+func TestStalledVotersAskOnlyTheMissingOnes(t *testing.T) {
+	const voterCount, stoppedCount = 10, 4
+	runCluster(t, voterCount, voterCount, nil, func(c *cluster) {
+		c.saveFile(0, noTimeout)
+		for _, s := range c.servers[voterCount-stoppedCount:] {
+			s.stop()
+		}
+		time.Sleep(2 * c.archive.Genesis.Policy.EpochInterval)
+		var messageCount atomic.Int64
+		c.mesh.SetFilter(func(_, to signing.PublicKey, method string) bool {
+			if index, _ := c.getMembers().FindServer(to); index < voterCount-stoppedCount && method == MethodMessage {
+				messageCount.Add(1)
+			}
+			return true
+		})
+		time.Sleep(time.Minute)
+		if actual := messageCount.Load(); actual != 0 || !c.servers[0].Status().IsStalled {
+			t.Errorf("messageCount=%d among the running voters with status=%+v, expected a stall and none", actual, c.servers[0].Status())
+		}
+		c.start(voterCount - 1)
+		c.saveFile(0, resumeTimeout)
+	})
+}

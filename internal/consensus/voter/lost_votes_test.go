@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 )
 
 // copyServer returns a backup of the data directory of a server, which it stops and starts.
@@ -17,6 +21,7 @@ func (c *cluster) copyServer(serverIndex int) *server {
 	if err := backup.ledger.ImportLedger(c.t.Context(), source.ledger); err != nil {
 		c.t.Fatal(err)
 	}
+	backup.anchor = anchor.NewInMemory(source.anchor.Get())
 	c.start(serverIndex)
 	return backup
 }
@@ -35,7 +40,7 @@ func runWithReplacedData(t *testing.T, anchorEpoch uint64, selectData func(c *cl
 			s.stop()
 		}
 		c.servers[2] = selectData(c, backup)
-		c.configure = func(_ int, config *Config) { config.RequiredEpoch = anchorEpoch }
+		c.servers[2].anchor = anchor.NewInMemory(trustfile.Anchor{Checkpoint: certificate.Checkpoint{Header: certificate.Header{Epoch: anchorEpoch}}})
 		c.start(2)
 		c.start(3)
 		time.Sleep(time.Minute)

@@ -71,14 +71,9 @@ type Config struct {
 	// Ready is closed once the ledger has the newest epoch that peers can prove. Until then the
 	// service neither votes nor judges a change.
 	Ready <-chan struct{}
-	// Anchor names the last lock. The default is that of a new key, in memory.
+	// Anchor names the last lock, and an epoch that the ledger must reach. The default is that of a new key, in memory.
 	Anchor   *anchor.Store
 	Observer Observer
-	// RequiredEpoch is [epoch.Config.RequiredEpoch].
-	RequiredEpoch uint64
-	// AnchorCertificate, if it has commits, is that of RequiredEpoch. It is sent to AnchorPeers until the ledger has that epoch.
-	AnchorCertificate certificate.Certificate
-	AnchorPeers       []signing.PublicKey
 	// NotifyEpoch reports that peer claims to hold a newer certified epoch.
 	NotifyEpoch func(peer signing.PublicKey, epoch uint64)
 	// Refresh waits until the ledger has the newest epoch that peers can prove. It is called
@@ -103,12 +98,6 @@ type Config struct {
 	CheckInbound func(ctx context.Context) error
 	// CheckHistory, if set, returns an error while the server is halted. It then signs nothing and accepts no change.
 	CheckHistory func() error
-	// IsSuperseded, if set, reports whether a recovery has lost header and saved files since. Its certificate is then ignored.
-	IsSuperseded func(header certificate.Header) bool
-	// IsEmptied, if set, reports whether this server may have certified epochs that its ledger lacks, and has no
-	// record of them. It then proposes nothing as the sole voter. ConfirmLedger, if set, waits until IsEmptied is false.
-	IsEmptied     func() bool
-	ConfirmLedger func(ctx context.Context) error
 	// FileSystem holds the voting state. The default is the operating system's.
 	FileSystem vfs.FS
 	Logger     *slog.Logger
@@ -250,7 +239,7 @@ func New(config Config) (*Service, error) {
 	s.recordLock(loaded)
 	config.Ledger.SetUnknownVotes(true)
 	s.machine = epoch.New(epoch.Config{
-		Key: s.key, Incarnation: config.Incarnation, Application: s.application, RequiredEpoch: config.RequiredEpoch, Anchor: config.Anchor.Get().Voting,
+		Key: s.key, Incarnation: config.Incarnation, Application: s.application, RequiredEpoch: config.Anchor.RequiredEpoch(), Anchor: config.Anchor.Get().Voting,
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},
 		RoundTimeout: config.Policy.RoundTimeout, EpochInterval: config.Policy.EpochInterval,
 		IsDisconnected: func(voter signing.PublicKey) bool { return !config.Network.IsReachable(voter) },
@@ -265,11 +254,14 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	defer s.detector.stop()
 	defer close(s.stopped)
-	s.workers.Go(func() { s.resendAnchorCertificate(ctx) })
+	s.workers.Go(func() { resendAnchorCertificate(ctx, s.config) })
 	select {
 	case <-ctx.Done():
 		return nil
 	case <-s.config.Ready:
+	}
+	if waitForOtherVoters(ctx, s.config) != nil {
+		return nil
 	}
 	s.workers.Go(func() { s.claimVotes(ctx) })
 	s.workers.Go(func() { (&witnessSelector{service: s}).run(ctx) })

@@ -88,7 +88,7 @@ func (s *Service) Status() Status {
 	switch historyError := s.config.checkVoting(state.Header.Epoch + 1); {
 	case status.Phase == "":
 		status.Epoch, status.Phase = state.Header.Epoch+1, epoch.PhaseRestarting
-		status.Explanation = "this server has restarted and votes once it has the newest epoch"
+		status.Explanation = "this server has restarted and votes once it has the newest epoch, and as the only voter at most half an epoch interval later"
 	case saveError != nil:
 		status.IsStalled, status.Explanation = true, "this server cannot save its voting state: "+saveError.Error()
 	case historyError != nil:
@@ -97,7 +97,8 @@ func (s *Service) Status() Status {
 		status.IsStalled = true
 		status.Explanation = "too few voters still have the anchor and the data directory that they last voted with; start the others, or run `mirrormesh recover`"
 	case status.Phase == epoch.PhaseRestarting:
-		status.IsStalled = ComputeQuorumMargin(state.Members, status.MissingVoters) < 0
+		status.IsStalled = countPresent(state.Voters, status.MissingVoters) < state.Voters.QuorumSize() ||
+			countPresent(state.Members.Witnesses, status.MissingVoters) < state.Members.CountRequiredWitnesses()
 		status.Explanation = "this server has restarted and votes once a quorum has answered it: " + describeQuorum()
 	case status.Phase == epoch.PhaseStalled:
 		status.IsStalled, status.Explanation = true, fmt.Sprintf("round %d has no quorum: %s", status.Round, describeQuorum())
@@ -113,15 +114,6 @@ func (s *Service) Status() Status {
 
 func countPresent(servers, missing []signing.PublicKey) int {
 	return len(slices.DeleteFunc(slices.Clone(servers), func(key signing.PublicKey) bool { return slices.Contains(missing, key) }))
-}
-
-// ComputeQuorumMargin returns how many more voters, or witnesses of a sole voter, may be missing before saving stops.
-func ComputeQuorumMargin(members *membership.Membership, missing []signing.PublicKey) int {
-	margin := countPresent(members.VoterSet(), missing) - members.VoterSet().QuorumSize()
-	if len(members.Witnesses) > 0 {
-		margin += min(0, countPresent(members.Witnesses, missing)-members.CountRequiredWitnesses())
-	}
-	return margin
 }
 
 func describeQuorum(members *membership.Membership, missing []signing.PublicKey) string {

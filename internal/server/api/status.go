@@ -60,12 +60,11 @@ func (h *Handler) BuildStatus() (protocol.StatusReport, error) {
 	return report, err
 }
 
-// describeConsensus counts a voter as missing if it is silent in a stall, offline, excluded, behind or unable to write.
+// listMissingSigners returns those of keys that are silent in a stall, offline, excluded, behind or unable to write.
 // One that only fails its audits still votes.
-func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapshot) protocol.ConsensusReport {
-	status := h.config.VoterStatus()
+func listMissingSigners(keys []signing.PublicKey, status VoterStatus, snapshot *audit.Snapshot) []protocol.ServerReport {
 	var missing []*audit.ServerStatus
-	for _, key := range state.Voters {
+	for _, key := range keys {
 		server := snapshot.Find(key)
 		if server == nil {
 			continue
@@ -84,13 +83,21 @@ func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapsho
 			missingVoters[index].Reason = "It does not answer in this epoch."
 		}
 	}
+	return missingVoters
+}
+
+func (h *Handler) describeConsensus(state *ledger.State, snapshot *audit.Snapshot) protocol.ConsensusReport {
+	status := h.config.VoterStatus()
 	hasReceiptQuorum, fullOperators, unavailableOperators := h.checkReceiptQuorum(state, snapshot)
-	return protocol.ConsensusReport{
+	report := protocol.ConsensusReport{
 		Phase: string(status.Phase), Round: status.Round, IsStalled: status.IsStalled, Explanation: status.Explanation,
 		PendingChangeCount: status.PendingCount, VoterCount: len(state.Voters), QuorumSize: state.Voters.QuorumSize(),
-		QuorumMargin: len(state.Voters) - len(missing) - state.Voters.QuorumSize(), MissingVoters: missingVoters,
+		MissingVoters: listMissingSigners(state.Voters, status, snapshot),
+		WitnessCount:  len(state.Members.Witnesses), MissingWitnesses: listMissingSigners(state.Members.Witnesses, status, snapshot),
 		LacksReceiptQuorum: !hasReceiptQuorum, FullOperators: fullOperators, UnavailableOperators: unavailableOperators,
 	}
+	report.QuorumMargin = report.VoterCount - len(report.MissingVoters) - report.QuorumSize - report.CountLackingWitnesses()
+	return report
 }
 
 func isMissing(server *audit.ServerStatus) bool {

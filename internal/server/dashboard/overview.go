@@ -58,7 +58,7 @@ func (d *dashboard) buildOverview(current *page, _ url.Values) error {
 	consensus, incidentCount := current.Status.Consensus, max(repair.Incident.PeakFileCount, repair.AtRiskFileCount)
 	data := overview{
 		Risk: risk, RecoveredCount: incidentCount - repair.AtRiskFileCount, IncidentCount: incidentCount,
-		AvailableVoterCount: consensus.QuorumSize + consensus.QuorumMargin, LackingVoterCount: max(0, -consensus.QuorumMargin),
+		AvailableVoterCount: consensus.CountAvailableVoters(), LackingVoterCount: max(0, consensus.QuorumSize-consensus.CountAvailableVoters()),
 		UnavailableDelay: strings.TrimSpace(humanize.RelTime(current.Now, current.Now.Add(d.resolvePolicy().UnavailableDelay), "", "")),
 		ChartWidth:       max(len(counts), 8) * barPitch, Baseline: chartBaseline,
 	}

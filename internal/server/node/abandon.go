@@ -16,7 +16,7 @@ import (
 func (n *node) abandonLedger() error {
 	err := errors.Join(os.RemoveAll(n.getBackupPath()), os.RemoveAll(filepath.Join(n.config.DataDirectory, voter.StateDirectoryName)))
 	var paths []string
-	anchor, _ := n.anchor.GetCertificate()
+	anchor := n.anchor.Get().Checkpoint
 	n.visitDamagedLedgers(func(path string, damaged *ledger.Ledger) {
 		if hash, err := damaged.Current().History.FindHeaderHash(anchor.Header.Epoch); err != nil || hash != anchor.Header.Hash() {
 			paths = append(paths, path)

@@ -192,7 +192,7 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 	if err := n.anchor.GetSaveError(); err != nil {
 		result.AnchorError = err.Error()
 	}
-	if err := n.checkHistory(s); err != nil {
+	if err := s.Catchup.CheckHalted(); err != nil {
 		result.HistoryError = err.Error()
 	}
 	if status := s.Auditor.Snapshot().Find(n.key.Public()); status != nil {

@@ -67,12 +67,14 @@ func (m *machine) fetchHistoryError() string {
 	return status.(ControlStatus).HistoryError
 }
 
-func TestControlStatusNamesTheMarkerOfAnEmptiedSoleVoter(t *testing.T) {
+func TestStatusOfASoleVoterWithoutItsAnchorNamesTheRecovery(t *testing.T) {
 	t.Parallel()
 	m := createMachine(t)
-	m.require(os.WriteFile(m.getAnchorPath()+".emptied", nil, 0o600))
-	if actual := m.fetchHistoryError(); !strings.Contains(actual, "server.key.json.emptied") {
-		t.Errorf("HistoryError=%q, expected it to name the marker", actual)
+	m.require(os.Remove(m.getAnchorPath()))
+	for range 2 { // The anchor that the first start writes does not make the second intact.
+		running := m.start(Options{})
+		m.waitUntil("the status names the command", func() bool { return strings.Contains(running.describeNodeStatus().Remedy, "Saving has stopped") })
+		running.stop()
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
@@ -60,7 +61,7 @@ type node struct {
 	reloadMutex sync.Mutex
 	options     Options
 	archive     trustfile.File
-	anchor      *catchup.AnchorStore
+	anchor      *anchor.Store
 	key         signing.PrivateKey
 	logger      *slog.Logger
 	hook        *stateHook
@@ -137,7 +138,7 @@ func newNode(configPath string, options Options) (n *node, err error) {
 	if n.config.LogFormat == "json" {
 		n.logger = slog.New(slog.NewJSONHandler(logOutput, handlerOptions))
 	}
-	n.anchor, err = catchup.OpenAnchorStore(trustfile.GetAnchorPath(n.config.KeyFile), n.archive, n.logger)
+	n.anchor, err = anchor.Open(trustfile.GetAnchorPath(n.config.KeyFile), n.archive, n.logger)
 	if err != nil {
 		return nil, err
 	}
@@ -176,7 +177,7 @@ func (n *node) supervise(ctx context.Context) error {
 			n.logger.Info("stopped")
 			return nil
 		}
-		if errors.Is(err, errReconfigured) || errors.Is(err, catchup.ErrNewGeneration) || errors.Is(err, errRetryDamagedLedger) || errors.Is(err, errAnchorWritable) {
+		if errors.Is(err, errReconfigured) || errors.Is(err, catchup.ErrNewGeneration) || errors.Is(err, errRetryDamagedLedger) {
 			continue
 		}
 		if _, isStartError := errors.AsType[startError](err); isStartError && isFirstStart {

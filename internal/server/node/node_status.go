@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 )
 
 // The states of a server that has no audit state.
@@ -43,38 +43,23 @@ func (n *node) describeNodeStatus() Status {
 		return Status{stateNotAdmitted, "The newest membership that this server knows does not have its key.",
 			"Have request.json submitted. If it was, check that a server in the archive file is reachable."}
 	}
-	if epoch, requiredEpoch := s.Ledger.Current().Header.Epoch, n.anchor.RequiredEpoch(); epoch < requiredEpoch {
-		remedy := "restore the newest backup of the data directory and delete " + trustfile.GetAnchorPath(n.config.KeyFile)
-		if n.anchor.IsEmptied() {
-			remedy += " and " + n.anchor.GetEmptiedMarkerPath()
-		}
-		if n.anchor.IsFromArchiveFile() {
-			remedy += `, and remove "checkpoint" from ` + n.config.ArchiveFile + ", which requires that epoch"
-		}
+	if ledgerEpoch, requiredEpoch := s.Ledger.Current().Header.Epoch, n.anchor.RequiredEpoch(); ledgerEpoch < requiredEpoch {
 		return Status{stateCatchingUp,
-			fmt.Sprintf("The data directory is empty or old: it has epoch %d, and this server needs at least epoch %d.", epoch, requiredEpoch),
+			fmt.Sprintf("The data directory is empty or old: it has epoch %d, and this server needs at least epoch %d.", ledgerEpoch, requiredEpoch),
 			"Wait until another server is reachable. If " + n.config.ArchiveFile + " names none that runs, as after a move to another address, " +
-				"replace it with a current archive file and restart. If no other server has the archive, " + remedy +
-				", and restart. If the archive has never been started, run `mirrormesh init` again in a new directory."}
-	}
-	if awaited := s.Catchup.ListAwaitedServers(); len(awaited) > 0 {
-		return Status{stateCatchingUp,
-			fmt.Sprintf("This server is the only voter, and has lost its data directory and its anchor, so any other server may hold its last epoch. "+
-				"It waits for %d of them, including server %s.", len(awaited), awaited[0]),
-			"Have those servers started. Then delete " + n.anchor.GetEmptiedMarkerPath() +
-				" and restart this server. Changes that only absent servers hold are lost with that step."}
+				"replace it with a current archive file and restart. If no other server has the archive, " +
+				"restore the newest backup and run `mirrormesh recover`. If the archive has never been started, run `mirrormesh init` again in a new directory."}
 	}
 	select {
 	case <-s.Catchup.Ready():
 		result := convertAuditStatus(status)
-		if err := s.Catchup.CheckSoleVote(); err != nil {
-			result.Remedy = fmt.Sprintf("Saving has stopped: %v.", err)
+		if voting := s.Voter.Status(); voting.Phase == epoch.PhaseIncomplete {
+			result.Remedy = fmt.Sprintf("Saving has stopped: %s.", voting.Explanation)
 		}
 		return result
 	default:
 		return Status{stateCatchingUp, "This server is fetching the newest epoch from its peers.",
-			"Wait. A voter that reaches no running server waits for as long as it was stopped, up to half an epoch interval. " +
-				"If it lasts longer, check that outgoing connections to other servers' peer ports are allowed."}
+			"Wait. If it lasts, check that outgoing connections to other servers' peer ports are allowed."}
 	}
 }
 

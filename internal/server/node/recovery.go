@@ -1,12 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -18,7 +16,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 )
 
 // A ledger that has an epoch is never deleted because of a failure. It is set aside, tried again while
@@ -34,13 +31,9 @@ const (
 	// The delay before a damaged ledger is used again doubles with each use.
 	firstLedgerRetryDelay = 5 * time.Second
 	maxLedgerRetryDelay   = 5 * time.Minute
-	anchorProbeInterval   = time.Second
 )
 
-var (
-	errRetryDamagedLedger = errors.New("no peer supplies the epoch of a ledger that was set aside")
-	errAnchorWritable     = errors.New("the anchor file has become writable after a restore")
-)
+var errRetryDamagedLedger = errors.New("no peer supplies the epoch of a ledger that was set aside")
 
 // recoveryState outlasts restarts of the services.
 type recoveryState struct {
@@ -136,9 +129,7 @@ func (n *node) openLedger(ctx context.Context) (*ledger.Ledger, error) {
 	} else if path != "" {
 		n.recovery.copiedEpoch = 0
 	}
-	if err := n.acceptRestoredLedger(store.Current()); err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
+	_ = n.anchor.Create(store.Current().Header, store.Current().Members) // The store reports a failure.
 	return store, nil
 }
 
@@ -172,50 +163,6 @@ func (n *node) importLocalCopies(ctx context.Context, store *ledger.Ledger) erro
 	n.visitDamagedLedgers(func(path string, damaged *ledger.Ledger) {
 		importCopy(path, func() error { return store.ImportLedger(ctx, damaged) })
 	})
-	return nil
-}
-
-// acceptRestoredLedger lets a server whose anchor was deleted continue from state. A backup of a
-// running server may have copied the voting state after later epochs, which would stop it for good.
-// That state is deleted before the anchor file is written, since only the file's absence shows a restore.
-func (n *node) acceptRestoredLedger(state *ledger.State) error {
-	isDeleted, anchorErr := n.anchor.IsDeleted()
-	n.anchor.DeferWrites(0, nil)
-	if (isDeleted || anchorErr != nil) && state.Header.Epoch > 0 {
-		votedEpoch, err := voter.ReadStateEpoch(n.config.DataDirectory, n.archive.ArchiveID, n.key.Public())
-		switch {
-		case err != nil:
-			return err
-		case votedEpoch <= state.Header.Epoch+1:
-		case anchorErr != nil:
-			n.logger.Error("cannot write the anchor file, so this server does not vote before it has the epochs of its voting state; "+
-				"give the server write access to its directory", "epoch", state.Header.Epoch, "voted_epoch", votedEpoch, "error", anchorErr)
-			n.anchor.DeferWrites(votedEpoch-1, anchorErr)
-			return nil
-		default:
-			n.logger.Warn("deleting a voting state that is later than the restored ledger", "epoch", state.Header.Epoch, "voted_epoch", votedEpoch)
-			err := os.RemoveAll(filepath.Join(n.config.DataDirectory, voter.StateDirectoryName))
-			if err = cmp.Or(err, durable.SyncDirectory(n.config.DataDirectory)); err != nil {
-				return err
-			}
-		}
-	}
-	_, err := n.anchor.AcceptRestoredLedger(state, n.key.Public())
-	if err = cmp.Or(err, anchorErr); err != nil {
-		n.logger.Error("cannot write the anchor file, so this server accepts no ledger that is known to be old", "error", err)
-	}
-	return nil
-}
-
-// resumeRestore ends the services once the anchor file that acceptRestoredLedger could not write is writable.
-func (n *node) resumeRestore(ctx context.Context) error {
-	for n.anchor.GetDeferralError() != nil && ctx.Err() == nil {
-		if isDeleted, _ := n.anchor.IsDeleted(); isDeleted { // The first error has been logged.
-			return errAnchorWritable
-		}
-		_ = wakeup.Sleep(ctx, anchorProbeInterval)
-	}
-	<-ctx.Done()
 	return nil
 }
 

@@ -8,62 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
-
-func TestVotingStateAfterTheRestoredLedgerIsDeletedAmongSeveralVoters(t *testing.T) {
-	t.Parallel()
-	used := createMachine(t)
-	running := used.start(Options{})
-	running.waitUntilCertified(2)
-	running.stop()
-	restored := ledgertest.Open(t, membershiptest.New(2, 2)).Advance()
-	for name, testCase := range map[string]struct {
-		editAnchor func(m *machine) error
-		isKept     bool
-	}{
-		"present": {func(*machine) error { return nil }, true},
-		"damaged": {func(m *machine) error { return os.Truncate(m.getAnchorPath(), 1) }, true},
-		"unwritable": {func(m *machine) error {
-			return errors.Join(os.RemoveAll(m.joinPath("anchor")), os.Symlink("absent/anchor", m.joinPath("anchor")))
-		}, true},
-		"deleted": {func(m *machine) error { return os.Remove(m.getAnchorPath()) }, false},
-	} {
-		m := used.copyTo(t)
-		m.require(testCase.editAnchor(m))
-		n, err := newNode(m.joinPath("config.toml"), Options{LogOutput: m})
-		m.require(err)
-		m.require(n.acceptRestoredLedger(restored))
-		if _, err := os.Stat(m.joinPath("data", voter.StateDirectoryName)); (err == nil) != testCase.isKept {
-			t.Errorf("anchor=%s: Stat of the voting state = %v, expected isKept=%t", name, err, testCase.isKept)
-		}
-	}
-}
-
-func TestRestoredVoterVotesOnceItsAnchorIsWritable(t *testing.T) {
-	t.Parallel()
-	m := createMachine(t)
-	running := m.start(Options{})
-	running.waitUntilCertified(0)
-	store := running.services.Load().Ledger
-	running.stop()
-	restored, restoredEpoch := m.copyTo(t), store.Current().Header.Epoch
-	running = m.start(Options{})
-	running.waitUntilCertified(restoredEpoch + 1)
-	running.stop()
-	statePath, anchorDirectory := restored.joinPath("data", voter.StateDirectoryName), restored.joinPath("anchor")
-	m.require(errors.Join(os.RemoveAll(statePath), os.Rename(m.joinPath("data", voter.StateDirectoryName), statePath),
-		os.RemoveAll(anchorDirectory), os.Symlink("absent", anchorDirectory)))
-
-	running = restored.start(Options{})
-	restored.waitUntil("the services run", func() bool { return running.services.Load() != nil })
-	if running.anchor.GetSaveError() == nil {
-		t.Error("GetSaveError = nil, although the anchor file cannot be written")
-	}
-	m.require(os.Mkdir(restored.joinPath("absent"), 0o755))
-	running.waitUntilCertified(restoredEpoch)
-}
 
 func TestDamagedLedgersOfAForkAreAbandonedWithIt(t *testing.T) {
 	t.Parallel()

@@ -83,7 +83,6 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 		"policy":   func(ctx context.Context) error { return n.watchPolicy(ctx, s) },
 		"backup":   func(ctx context.Context) error { return n.maintainBackup(ctx, s) },
 		"recovery": func(ctx context.Context) error { return n.finishRecovery(ctx, s) },
-		"restore":  n.resumeRestore,
 		"evidence": func(ctx context.Context) error { return storeCertifiedEvidence(ctx, s.Ledger, s.Gossip, n.logger) },
 		"node":     func(ctx context.Context) error { return n.watchServices(ctx, s, dataVolume, &running) },
 	} {
@@ -165,7 +164,6 @@ func (n *node) watchServices(ctx context.Context, s *Services, dataVolume *volum
 				return err
 			}
 			n.hook.report(n.describeNodeStatus())
-			n.recordUse(s)
 		case <-inventoryChanges:
 			s.Auditor.NotifyInventory()
 		case <-s.Repairer.Changes():

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -110,7 +109,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	}
 	s.Catchup, err = catchup.New(catchup.Config{
 		Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Anchor: n.anchor, Addresses: s.transport, Logger: n.logger, Metrics: s.metrics,
-		Halts: halts, Prepare: s.restoreEvidence, Downtime: n.measureDowntime(s.Ledger.Current()), DataDirectory: n.config.DataDirectory,
+		Halts: halts, Prepare: s.restoreEvidence,
 	})
 	if err != nil {
 		return err
@@ -204,17 +203,11 @@ func (n *node) buildStorage(s *Services) (err error) {
 	return nil
 }
 
-func (n *node) checkHistory(s *Services) error {
-	return cmp.Or(s.Catchup.CheckHalted(), s.Catchup.CheckSoleVote())
-}
-
 func (n *node) buildVoter(s *Services) (err error) {
-	anchorCertificate, anchorPeers := n.anchor.GetCertificate()
 	s.Voter, err = voter.New(voter.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
-		CheckHistory: func() error { return n.checkHistory(s) }, IsEmptied: n.anchor.IsEmptied, ConfirmLedger: s.Catchup.ConfirmLedger,
-		Ready: s.Catchup.ReadyToVote(), RequiredEpoch: n.anchor.RequiredEpoch(), AnchorCertificate: anchorCertificate, AnchorPeers: anchorPeers,
+		CheckHistory: s.Catchup.CheckHalted, Ready: s.Catchup.Ready(), Anchor: n.anchor,
 		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict, LoadEvidence: s.Gossip.Evidence,
 		Observer:     s.Certifier.Signer,

@@ -26,7 +26,7 @@ type DrainCheck struct {
 	// AbsentServerCount, AbsenceDelay and CappedServerCount are as in holdings.DrainStatus.
 	AbsentServerCount, CappedServerCount int
 	AbsenceDelay                         time.Duration
-	// MissingVoterCount is the number of voters that a quorum would lack without this server, if it votes.
+	// MissingVoterCount is the number of voters that a quorum would lack without this server, if it votes, and 1 while it is a witness.
 	MissingVoterCount int
 	// IsVoteRequired means that the other voters are fewer than a quorum, even if all are online.
 	IsVoteRequired bool
@@ -73,6 +73,9 @@ func (s *Service) CheckDrain() DrainCheck {
 	if voters := snapshot.Members.VoterSet(); isVoter {
 		check.MissingVoterCount = max(0, voters.QuorumSize()-onlineVoterCount)
 		check.IsVoteRequired = len(voters)-1 < voters.QuorumSize()
+	}
+	if slices.Contains(snapshot.Members.Witnesses, s.config.Server) {
+		check.MissingVoterCount = 1 // The voter replaces a witness that drains.
 	}
 	if self := snapshot.Find(s.config.Server); self != nil && self.IsActive() {
 		check.IsReceiptRequired = !s.canOthersSave(snapshot, (*audit.ServerStatus).IsActive)

@@ -153,3 +153,12 @@ func TestDrainNamesTheDelayOfAnAbsentServer(t *testing.T) {
 	f.attestAfter(9*time.Minute, 1, 2, 3)
 	f.requireHeld(t, true, "the delay has passed, in two processes")
 }
+
+func TestDrainWaitsWhileTheServerIsAWitness(t *testing.T) {
+	f := newDrainFixture(4)
+	f.attestAfter(time.Minute, 1, 2, 3)
+	f.config.Snapshot().Members.Witnesses = []signing.PublicKey{f.config.Server}
+	if actual := f.CheckDrain().MissingVoterCount; actual != 1 {
+		t.Errorf("missingVoterCount=%d, expected 1", actual)
+	}
+}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
@@ -51,7 +50,7 @@ func listAdmissions(members *membership.Membership) []membership.Admission {
 // founder's part of planned, and the founder's host runs `mirrormesh init` to create it.
 func foundArchive(state *State, planned membership.Genesis) (membership.Genesis, error) {
 	if !state.Topology.FromInit {
-		return planned, authorizeSoleVoter(state.Servers[0], planned)
+		return planned, nil
 	}
 	members := planned.Members
 	if !members.HasFormat(membership.LatestFormat) {
@@ -69,18 +68,6 @@ func foundArchive(state *State, planned membership.Genesis) (membership.Genesis,
 		return genesis, err
 	}
 	return genesis, runInit(state, genesis)
-}
-
-// authorizeSoleVoter writes the anchor without which the only voter of genesis certifies no first epoch.
-func authorizeSoleVoter(founder Server, genesis membership.Genesis) error {
-	if founder.Remote || len(genesis.Members.VoterSet()) > 1 {
-		return nil
-	}
-	if err := os.MkdirAll(filepath.Dir(founder.KeyFile), 0o755); err != nil {
-		return err
-	}
-	anchor := trustfile.Anchor{ArchiveID: genesis.ArchiveID(), Checkpoint: certificate.GenesisCheckpoint(genesis)}
-	return anchor.Save(trustfile.GetAnchorPath(founder.KeyFile))
 }
 
 // runInit creates the founder's directory. It requires expected as the result, since the other

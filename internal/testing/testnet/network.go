@@ -302,6 +302,7 @@ func writeNetworkFiles(state *State, genesis membership.Genesis) error {
 			durable.MakeDirectory(filepath.Dir(server.DataDirectory)),
 			durable.MakeDirectory(server.DataDirectory),
 			writePrivateFile(server.KeyFile, state.Topology.DeriveKey(server.Name).EncodePEM()),
+			trustfile.NewAnchor(genesis).Save(trustfile.GetAnchorPath(server.KeyFile)),
 			writeConfig(state, server))
 		if err != nil || state.AuthorityFile == "" {
 			return err
