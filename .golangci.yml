@@ -124,6 +124,7 @@ linters:
             - github.com/auditable-mirror-mesh/mirrormesh/internal/audit
             - github.com/auditable-mirror-mesh/mirrormesh/internal/storage
             - github.com/auditable-mirror-mesh/mirrormesh/client
+            - github.com/auditable-mirror-mesh/mirrormesh/docs/manual
         cli:
           list-mode: lax
           files: ["**/internal/cli/**", "!$test", "!**/*test/*.go"]

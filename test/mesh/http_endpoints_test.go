@@ -95,8 +95,10 @@ func TestWgetCompletesAPartialFileBehindSquid(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			command := append(findManualCommand(t, "Copy or update a tree with wget", baseURL), "-e", "http_proxy="+proxyURL)
 			directory := runClient(t, t.TempDir(), command...)
-			for _, route := range []string{"/files/tree/file", "/epochs/1/files/tree/file"} { // Another program fills the cache too.
-				runClient(t, directory, "curl", "--location", "--proxy", proxyURL, "--output", os.DevNull, baseURL+route)
+			fileURL := baseURL + "/files/tree/file"
+			targetURL := mesh.runCurl("--user-agent", "Wget/1", "--write-out", "%{redirect_url}", fileURL)
+			for _, cachedURL := range []string{fileURL, string(targetURL)} { // Another program fills the cache too.
+				runClient(t, directory, "curl", "--fail", "--location", "--proxy", proxyURL, "--output", os.DevNull, cachedURL)
 			}
 			mesh.require(os.Truncate(filepath.Join(directory, "tree/file"), 8192))
 			requireFile(t, filepath.Join(runClient(t, directory, command...), "tree/file"), expected)

@@ -75,11 +75,10 @@ type page struct {
 }
 
 type dashboard struct {
-	config    Config
-	base      string
-	slots     chan struct{}
-	startedAt time.Time
-	searcher  searcher
+	config   Config
+	base     string
+	slots    chan struct{}
+	searcher searcher
 }
 
 // Register adds the dashboard's routes to routes: "/", "/archive.json" and those under "/dashboard/".
@@ -89,7 +88,7 @@ func Register(routes *http.ServeMux, config Config) error {
 		return err
 	}
 	d := &dashboard{
-		config: config, base: publicURL.EscapedPath(), slots: make(chan struct{}, maxRenderCount), startedAt: time.Now(),
+		config: config, base: publicURL.EscapedPath(), slots: make(chan struct{}, maxRenderCount),
 		searcher: searcher{budget: rate.NewLimiter(searchMillisPerSecond, searchBurstMillis)},
 	}
 	routes.Handle("GET /{$}", d.handlePage(d.buildOverview))

@@ -16,9 +16,8 @@ type mirrorDetail struct {
 	serverRow
 	// TrustedURL is the public URL if the mirror is verified and the URL is valid.
 	TrustedURL string
-	// Since is when the mirror became, or ceased to be, verified. With IsSinceStart, it may have been earlier.
-	Since        time.Time
-	IsSinceStart bool
+	// Since is when the mirror became, or ceased to be, verified. With MayBeEarlier, it may have been earlier.
+	Since time.Time
 	// Explanation and the evidence's URLs are empty unless this server holds valid evidence.
 	Explanation, EvidenceLink, EvidenceURL string
 }
@@ -29,7 +28,6 @@ func (d *dashboard) newMirrorDetail(current *page, status *audit.ServerStatus) m
 		detail.Since = status.VerifiedSince
 		detail.TrustedURL, _ = trustfile.ParseServerURL(status.PublicURL) // An invalid URL is shown as text.
 	}
-	detail.IsSinceStart = detail.Since.Sub(d.startedAt) < d.resolvePolicy().StartGracePeriod
 	if found, ok := d.config.Evidence(status.Key); ok && status.State == audit.Excluded {
 		if finding, err := found.Verify(current.Status.ArchiveID); err == nil {
 			route := "/v1/evidence/" + status.Key.String()

@@ -125,7 +125,7 @@ func TestAMirrorPageComparesStatedAndMeasuredLinks(t *testing.T) {
 	status.PublicURL, status.VerifiedSince = "https://other.example.org", f.snapshot.Time.Add(time.Hour)
 	f.checkPage(t, formatMirrorPage(2), "eu, but its auditors' round trips fit us", "2,000 Mbit/s, but readers assume the measured 60",
 		"up to 55 Mbit/s", "21 ms", `href="https://other.example.org/"`, formatTime(status.VerifiedSince), "!or earlier")
-	status.State, status.UnverifiedSince = audit.Unverified, f.snapshot.Time
+	status.State, status.UnverifiedSince, status.MayBeEarlier = audit.Unverified, f.snapshot.Time, true
 	f.checkPage(t, formatMirrorPage(2), "https://other.example.org", `!href="https://other`, "or earlier")
 }
 
