@@ -157,8 +157,13 @@ func listOperationsAt(ctx context.Context, v *publicationVerifier, path string) 
 	return operations, nil
 }
 
-// proveChange reports whether path contradicts a prior or the precondition in the newest verified epoch.
+// proveChange reports whether path contradicts a prior, the tag or the precondition in the newest verified epoch.
 func (v *publicationVerifier) proveChange(ctx context.Context, path string) (bool, error) {
+	if tag := v.draft.body.Tag; tag != nil && path == tag.Directory {
+		if row, err := v.client.findRow(ctx, changeset.FormatTagPrefix(path)+tag.Name); err != nil || row.Epoch != 0 {
+			return err == nil, err
+		}
+	}
 	if manifest.ValidatePath(path) != nil {
 		return false, nil //nolint:nilerr // The server's answer is false.
 	}

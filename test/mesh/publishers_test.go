@@ -49,3 +49,23 @@ func TestPublisherChangesOnlyItsPrefixesAndIsNamed(t *testing.T) {
 	}
 	mesh.requireText(mesh.runCurl("--fail", mesh.State().Servers[0].PublicURL+"/dashboard/changes"), "<bdi>Geology</bdi>", "<bdi>Optics</bdi>")
 }
+
+func TestTagNamesOneVersionOfADirectory(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	key := mesh.createPublisher("--name", "Optics", "--prefix", "store")
+	firstEpoch, _ := mesh.publishVersion(map[string][]byte{"a": []byte("first")})
+	mesh.publishVersion(map[string][]byte{"a": []byte("second")}, "--replace")
+	for range 2 {
+		mesh.requireText(mesh.run("tag", "store", "v1", "--epoch", firstEpoch, "--key", key), "in epoch "+firstEpoch)
+		mesh.run("tag", "store/", "v2", "--key", key)
+	}
+	mesh.requireExitCode(1, "a tag never changes", "tag", "store", "v1", "--key", key)
+	mesh.requireExitCode(1, "may change only", "tag", "/", "v1", "--key", key)
+	mesh.requireExitCode(2, "tag name", "tag", "store", "v 3", "--key", key)
+	mesh.requireExitCode(3, "not found", "tag", "store/absent", "v1", "--key", key)
+	fields := strings.Fields(string(mesh.run("tags", "store")))
+	if len(fields) != 6 || strings.Join(fields[:4], " ") != "v1 "+firstEpoch+" Optics v2" {
+		t.Fatalf("fields=%q, expected v1 of epoch=%s and v2", fields, firstEpoch)
+	}
+	mesh.requireText(mesh.run("get", "store/a", "--epoch", fields[4], "-o", "-"), "second")
+}
