@@ -1,5 +1,7 @@
 # An abandoned change undid a later `publish` or `retire`
 
+[Fences](fences.md) have replaced both fixes below, and ended what was still open.
+
 **Found by** the model that fixed [timed-out-change-undoes-rollback](timed-out-change-undoes-rollback.md), as the case that its wait misses. On real processes: a replacement
 exits 5 in a partition, two of seven voters pause with it in their pools, the others restart, and the earlier content is confirmed as unchanged. The two resume, and the replacement is certified (1 of 8 runs).
 
@@ -31,7 +33,7 @@ That breaks saving with a quorum and no fault.
 
 ## Intents
 
-**Fix,** by the publishing fixer, a model. A client [registers](../docs/design/uploads.md#intents) each publication with more voters than a quorum can do without, and only then sends it. A later command lists those of its paths at a quorum,
+**Fix,** by the publishing fixer, a model. A client registers each publication with more voters than a quorum can do without, and only then sends it. A later command lists those of its paths at a quorum,
 and cancels only if one is no longer renewed. So it finds the change wherever that waits, and leaves running commands alone. No certified rule changes, and no intent affects a vote.
 
 | Rejected | Why |

@@ -25,7 +25,7 @@ The attempt's tests passed only because their writer had been changed to lose it
 
 ## Reservations
 
-**Fix,** by the publishing fixer, a model. The precondition always covers every path, so the voters refuse every mix. After a refusal the update [reserves its paths](../docs/design/uploads.md#intents).
+**Fix,** by the publishing fixer, a model. The precondition always covers every path, so the voters refuse every mix. After a refusal the update reserves its paths. [Fences](fences.md) have since replaced this.
 Other commands see that when they [register](abandoned-change-undoes-publish.md#intents) a change, and wait. It expires no change, and concerns no other directory.
 
 Rejected: uncertified patterns on which voters refuse. They do not cover source paths, and no refusal applies to a locked proposal.

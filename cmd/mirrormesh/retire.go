@@ -74,8 +74,14 @@ type retirementReport struct {
 
 func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags, path string, archive *client.Client, publisher *client.Publisher) error {
 	ctx := command.Context()
-	flags.options.DryRun = flags.dryRun
-	files, err := publisher.PlanRetirement(ctx, path, flags.options)
+	// Any other plan certifies a fence, which must follow the question.
+	previewOptions := flags.options
+	previewOptions.DryRun = true
+	files, err := publisher.PlanRetirement(ctx, path, previewOptions)
+	isFenced := !flags.dryRun && len(files) == 0 && (err == nil || errors.Is(err, client.ErrNotFound))
+	if isFenced {
+		files, err = publisher.PlanRetirement(ctx, path, flags.options)
+	}
 	if err != nil {
 		return err
 	}
@@ -94,7 +100,13 @@ func runRetire(command *cobra.Command, global *globalOptions, flags retireFlags,
 		if err := global.confirmOnTerminal(command, flags.isConfirmed, report.printPreview); err != nil {
 			return err
 		}
-		if _, err := publisher.Retire(ctx, files, flags.reason); err != nil {
+		if !isFenced { // retireLateVersions finds what this plan has beyond the confirmed one.
+			_, err = publisher.PlanRetirement(ctx, path, flags.options)
+		}
+		if err == nil {
+			_, err = publisher.Retire(ctx, files, flags.reason)
+		}
+		if err != nil {
 			return err
 		}
 		if err := report.retireLateVersions(command, global, flags, path, publisher); err != nil {
