@@ -15,6 +15,9 @@ func (f Freshness) IsCurrent() bool { return !f.IsUnconfirmed && f.MissingEpoch 
 
 // ListWarnings returns each reason for which the reporting server's view may be wrong.
 func (s Status) ListWarnings() (warnings []string) {
+	if s.HaltReason != "" {
+		warnings = append(warnings, fmt.Sprintf("This mirror's view may be wrong, since %s.", s.HaltReason))
+	}
 	if s.IsUnconfirmed {
 		warnings = append(warnings, "This mirror reaches too few voters, so its view may be wrong. If it is cut off, "+
 			"other mirrors have newer files and more holders than it shows.")

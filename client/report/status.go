@@ -19,6 +19,8 @@ type Status struct {
 	Server Server `json:"server"`
 	EpochReport
 	Freshness
+	// HaltReason is empty unless the reporting server has halted because of another history or a recovery.
+	HaltReason   string         `json:"halt_reason,omitempty"`
 	AgeSeconds   float64        `json:"age_seconds"`
 	Consensus    Consensus      `json:"consensus"`
 	ServerCounts map[string]int `json:"server_counts"`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -21,7 +22,7 @@ import (
 
 const (
 	controlPollInterval = 2 * time.Second
-	maxControlBytes     = 1 << 20
+	maxControlBytes     = trustfile.MaxRecoveryFileBytes
 )
 
 // localServer is the server on this machine, reached through its admin listener.
@@ -53,12 +54,17 @@ func attachLocalServer(command *cobra.Command, run func(*cobra.Command, *localSe
 var controlClient = &http.Client{Transport: &http.Transport{}}
 
 func (s *localServer) call(ctx context.Context, method, route string, result any) error {
+	return s.send(ctx, method, route, nil, result)
+}
+
+// send is call with a request body.
+func (s *localServer) send(ctx context.Context, method, route string, body []byte, result any) error {
 	host, port, _ := net.SplitHostPort(s.config.Admin.Listen) // Validated by config.Load.
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host = "localhost"
 	}
-	send := func(method, route, token string, result any) error {
-		request, err := http.NewRequestWithContext(ctx, method, "http://"+net.JoinHostPort(host, port)+route, nil)
+	send := func(method, route, token string, body []byte, result any) error {
+		request, err := http.NewRequestWithContext(ctx, method, "http://"+net.JoinHostPort(host, port)+route, bytes.NewReader(body))
 		if err != nil {
 			return err
 		}
@@ -68,15 +74,20 @@ func (s *localServer) call(ctx context.Context, method, route string, result any
 		return fetchJSON(controlClient, request, result)
 	}
 	var nonce string
-	err := send(http.MethodGet, node.ControlNonceRoute, "", &nonce)
+	err := send(http.MethodGet, node.ControlNonceRoute, "", nil, &nonce)
 	if err == nil {
-		err = send(method, route, node.DeriveControlToken(s.key, nonce), result)
+		err = send(method, route, node.DeriveControlToken(s.key, nonce), body, result)
 	}
-	if err != nil {
+	if _, isRefused := errors.AsType[controlRefusal](err); err != nil && !isRefused {
 		return fmt.Errorf("the server at admin.listen=%s is %w: %w", s.config.Admin.Listen, client.ErrUnavailable, err)
 	}
-	return nil
+	return err
 }
+
+// controlRefusal is the reason for which a running server has refused a request. Repeating that does not help.
+type controlRefusal string
+
+func (r controlRefusal) Error() string { return string(r) }
 
 func fetchJSON(httpClient *http.Client, request *http.Request, result any) error {
 	response, err := httpClient.Do(request)
@@ -85,7 +96,9 @@ func fetchJSON(httpClient *http.Client, request *http.Request, result any) error
 	}
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxControlBytes))
-	if err == nil && response.StatusCode != http.StatusOK {
+	if err == nil && response.StatusCode == http.StatusConflict {
+		err = controlRefusal(bytes.TrimSpace(body))
+	} else if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s: %.300s", response.Status, bytes.TrimSpace(body))
 	}
 	if err != nil {

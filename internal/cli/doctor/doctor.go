@@ -66,6 +66,9 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 	if len(status.AbandonedLedgers) > 0 {
 		results = append(results, newResult("lost changes", Failed, "%q has changes that the archive lacks. Run `mirrormesh recover merge`.", status.AbandonedLedgers))
 	}
+	for _, conflict := range status.HistoryConflicts {
+		results = append(results, newResult("history", Warning, "%s Tell the admins, who can end that with `mirrormesh recover`.", conflict))
+	}
 	if len(status.AdoptDirectories) > 0 || status.LastAdoption.Error != "" {
 		results = append(results, checkAdoption(status))
 	}

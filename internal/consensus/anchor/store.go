@@ -119,6 +119,17 @@ func (s *Store) SaveCheckpoint(checkpoint certificate.Checkpoint, commits certif
 	})
 }
 
+// MoveCheckpoint replaces the checkpoint with target, of another history, even if that is earlier. In the same
+// generation the server may have voted on both histories, so the anchor becomes incomplete.
+func (s *Store) MoveCheckpoint(target certificate.Checkpoint, peerAddresses map[signing.PublicKey]string) error {
+	return s.update(func(anchor *trustfile.Anchor) {
+		if membership.GetGeneration(target.Header.Epoch) <= membership.GetGeneration(anchor.Checkpoint.Header.Epoch) {
+			anchor.Voting = epoch.Anchor{IsIncomplete: true}
+		}
+		anchor.Checkpoint, anchor.Commits, anchor.PeerAddresses = target, certificate.Quorum{}, peerAddresses
+	})
+}
+
 func raiseCheckpoint(anchor *trustfile.Anchor, checkpoint certificate.Checkpoint, commits certificate.Quorum) {
 	if checkpoint.Header.Epoch > anchor.Checkpoint.Header.Epoch {
 		anchor.Checkpoint, anchor.Commits = checkpoint, commits

@@ -150,11 +150,7 @@ func (s *Service) applyDecision(state *ledger.State, own certificate.Position, p
 	case certificate.Ignore, certificate.Import:
 		s.conflicts.Delete(peer)
 	case certificate.Follow:
-		cause := ErrObsoleteLedger
-		if own.Header != state.Header {
-			cause = ErrNewGeneration // The ledger may be an ancestor of the base, which the next comparison shows.
-		}
-		s.changeHistory(&decision.Verified.Checkpoint, fmt.Errorf("%w: %s", cause, decision.Reason))
+		s.changeHistory(&decision.Verified.Checkpoint, fmt.Errorf("%w: %s", selectFollowCause(state, own), decision.Reason))
 	case certificate.AwaitAcceptance, certificate.Halt:
 		if isNew, err := s.halts.record(own.Header.Epoch, decision, chain); isNew {
 			s.logger.Error("halting", "error", errors.Join(s.halts.check(own.Header.Epoch), err), "server", peer, "proof", s.halts.path)
@@ -169,6 +165,15 @@ func (s *Service) applyDecision(state *ledger.State, own certificate.Position, p
 	}
 }
 
+// selectFollowCause returns the error with which Run ends when the server leaves own while the ledger is at state.
+// A ledger behind the anchor may be an ancestor of the new history, which the next comparison shows.
+func selectFollowCause(state *ledger.State, own certificate.Position) error {
+	if own.Header != state.Header {
+		return ErrNewGeneration
+	}
+	return ErrObsoleteLedger
+}
+
 // changeHistory ends Run with err, and moves the anchor to target unless that is nil. Only the first call has an effect.
 func (s *Service) changeHistory(target *certificate.Checkpoint, err error) {
 	if !s.isChangingHistory.Swap(true) {
@@ -181,7 +186,11 @@ func (s *Service) CheckHalted() error {
 	if s.isChangingHistory.Load() {
 		return fmt.Errorf("%w: it is moving to another generation", ErrHalted)
 	}
-	return s.halts.check(s.getEpoch())
+	epoch := s.getEpoch()
+	if err := s.halts.check(epoch); err != nil || epoch >= s.anchor.Get().MinVotingEpoch {
+		return err
+	}
+	return fmt.Errorf("%w: its operator has signed a recovery, which has not reached it; finish that with `mirrormesh recover sign`", ErrHalted)
 }
 
 // DescribeConflicts returns one sentence for each member whose history conflicts with the server's without halting it.

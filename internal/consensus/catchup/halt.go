@@ -11,6 +11,8 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -119,4 +121,16 @@ func (h *HaltStore) check(epoch uint64) error {
 	default:
 		return fmt.Errorf("%w: the archive has two histories, since %s; the admins must choose one with `mirrormesh recover`", ErrHalted, document.Reason)
 	}
+}
+
+// ApplyAcceptance makes the server intact if the ledger at state is at the first header of the recovery that its operator has
+// signed or accepted: it cannot have voted in that generation. Each acceptance does so once. Call it while no voter runs.
+func (h *HaltStore) ApplyAcceptance(state *ledger.State, store *anchor.Store) error {
+	if h.get().AcceptedHeaderHash != state.HeaderHash || !membership.StartsGeneration(state.Header.Epoch) {
+		return nil
+	}
+	if err := store.StartGeneration(state.Checkpoint()); err != nil {
+		return err
+	}
+	return h.accept(signing.Hash{})
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
@@ -151,7 +150,9 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	case change := <-s.historyChanges:
 		if change.target != nil {
-			_ = s.anchor.SaveCheckpoint(*change.target, certificate.Quorum{}, s.listPeerAddresses(s.ledger.Current())) // The store reports a failure.
+			cancel()
+			workers.Wait()                                                                       // maintainAnchor must not overwrite the target.
+			_ = s.anchor.MoveCheckpoint(*change.target, s.listPeerAddresses(s.ledger.Current())) // The store reports a failure.
 		}
 		return change.err
 	}

@@ -100,6 +100,12 @@ func (n *node) registerMetrics(s *Services) {
 		}
 		return 0
 	})
+	registerGauge("mirrormesh_halted", "1 if the server has halted because of another history or a recovery.", func() float64 {
+		if s.Catchup.CheckHalted() != nil {
+			return 1
+		}
+		return 0
+	})
 	registerGauge("mirrormesh_anchor_write_failed", "1 if the latest write of the anchor file failed.", func() float64 {
 		if n.anchor.GetSaveError() != nil {
 			return 1

@@ -63,27 +63,37 @@ type ControlStatus struct {
 	DiskError string `json:"disk_error,omitempty"`
 	// AbandonedLedgers lists the directories of the abandoned histories that wait for `recover merge`.
 	AbandonedLedgers []string `json:"abandoned_ledgers,omitempty"`
-	// HistoryError is empty unless the server refuses changes because a peer holds another history.
+	// HistoryError is empty unless the server has halted.
 	HistoryError string `json:"history_error,omitempty"`
+	// HistoryConflicts describes the members with another history that does not halt the server.
+	HistoryConflicts []string `json:"history_conflicts,omitempty"`
 }
 
 func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	nonce := rand.Text()
 	routes.HandleFunc("GET "+ControlNonceRoute, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, http.StatusOK, nonce) })
 	expectedHeader := []byte("Bearer " + DeriveControlToken(n.key, nonce))
-	handle := func(pattern string, answer func(context.Context, *Services) (any, error)) {
+	handleRequest := func(pattern string, answer controlHandler) {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			s := n.services.Load()
 			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expectedHeader) != 1 {
 				http.Error(writer, "the token is not derived from this server's key_file; if that file was replaced, restart the server", http.StatusForbidden)
 			} else if s == nil {
 				http.Error(writer, n.describeNodeStatus().Reason, http.StatusServiceUnavailable)
-			} else if value, err := answer(request.Context(), s); err != nil {
+			} else if value, err := answer(request, s); errors.As(err, new(refusalError)) {
+				http.Error(writer, err.Error(), http.StatusConflict)
+			} else if err != nil {
 				http.Error(writer, err.Error(), http.StatusInternalServerError)
 			} else {
 				writeJSON(writer, http.StatusOK, value)
 			}
 		})
+	}
+	for pattern, answer := range listRecoverRoutes(n.key) {
+		handleRequest(pattern, answer)
+	}
+	handle := func(pattern string, answer func(context.Context, *Services) (any, error)) {
+		handleRequest(pattern, func(request *http.Request, s *Services) (any, error) { return answer(request.Context(), s) })
 	}
 	handle("GET "+ControlStatusRoute, n.buildControlStatus)
 	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
@@ -182,6 +192,7 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 	}
 	result.LastAdoption = s.Holdings.GetAdoptResult()
 	result.AbandonedLedgers, _ = n.abandoned.listPaths() // The log has that error.
+	result.HistoryConflicts = s.Catchup.DescribeConflicts()
 	result.DescriptorLimit = descriptors.ReadBudget().Limit
 	if err := s.Voter.GetDiskError(); err != nil {
 		result.DiskError = err.Error()

@@ -38,6 +38,14 @@ func (n *node) describeNodeStatus() Status {
 	if s == nil {
 		return Status{State: stateStopped, Reason: (*n.stopCause.Load()).Error()}
 	}
+	status := describeServiceStatus(n, s)
+	if err := s.Catchup.CheckHalted(); err != nil {
+		status.Remedy = fmt.Sprintf("It does not vote, since %v.", err)
+	}
+	return status
+}
+
+func describeServiceStatus(n *node, s *Services) Status {
 	status := s.Auditor.Snapshot().Find(n.key.Public())
 	if status == nil {
 		return Status{stateNotAdmitted, "The newest membership that this server knows does not have its key.",

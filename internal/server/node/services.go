@@ -107,6 +107,9 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	if err != nil {
 		return err
 	}
+	if err := halts.ApplyAcceptance(s.Ledger.Current(), n.anchor); err != nil {
+		n.logger.Error("cannot record the start of a generation; the next start tries again", "error", err)
+	}
 	s.Catchup, err = catchup.New(catchup.Config{
 		Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Anchor: n.anchor, Addresses: s.transport, Logger: n.logger, Metrics: s.metrics,
 		Halts: halts, Prepare: s.restoreEvidence,

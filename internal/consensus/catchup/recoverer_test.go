@@ -1,0 +1,188 @@
+package catchup
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+func (s server) newRecoverer() Recoverer {
+	return NewRecoverer(s.Service, s.ledger.Archive.FindServerKey(s.self))
+}
+
+// draftRecovery returns the draft of s, signed by the admin, after its passage through a file.
+func (s server) draftRecovery(t *testing.T, request DraftRequest) (trustfile.RecoveryFile, []string) {
+	t.Helper()
+	draft, err := s.newRecoverer().Draft(t.Context(), request)
+	if err != nil || !draft.File.Sign(s.ledger.Archive.AdminKey) {
+		t.Fatalf("Draft = %v, or the admin's signature does not count", err)
+	}
+	path := filepath.Join(t.TempDir(), "recovery.json")
+	if err := draft.File.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	file, err := trustfile.LoadRecoveryFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file, draft.Warnings
+}
+
+func TestDraftContinuesFromTheNewestReachableEpochBehindTheAnchor(t *testing.T) {
+	t.Parallel()
+	source, mesh := ledgertest.Open(t, archive), newMesh(t)
+	source.Advance()
+	restored := joinServer(t, mesh, 0, source.Fork(), nil)
+	other := source.Fork()
+	otherRecord := other.Recover(certificate.Record{Generation: 5}).Header.RecordHash
+	publishFiles(other, "other", 1)
+	joinServer(t, mesh, 2, ledgertest.Open(t, archive), nil)
+	advanceEpochs(source, 3)
+	newest := joinMirror(t, mesh, 0, source.Fork())
+	joinMirror(t, mesh, 3, other)
+	source.Advance()
+	restored.moveAnchor(t, source)
+	logged := signing.Hash{1}
+	file, warnings := restored.draftRecovery(t, DraftRequest{KnownRecords: trustfile.KnownRecords{logged: 2}, RemovedServers: []string{"server-2"}})
+	record := file.First.Recovery.Record
+	if record.BaseHash != newest.ledger.Current().HeaderHash || record.Generation != 6 || !record.Supersedes(otherRecord) || !record.Supersedes(logged) || len(file.First.NextVoters) != 4 {
+		t.Errorf("record=%+v, expected generation 6 from epoch 4 that supersedes both records", record)
+	}
+	for _, expected := range []string{`"server-2" of operator "operator-1" is unreachable`, `"server-7" of operator "operator-3" has epoch 5000000000001`, "has known epoch 5,"} {
+		if !strings.Contains(strings.Join(warnings, "\n"), expected) {
+			t.Errorf("warnings=%q, expected %q", warnings, expected)
+		}
+	}
+}
+
+func TestRecoveryStartsWithTheLastSignatureOfAQuorum(t *testing.T) {
+	t.Parallel()
+	source, mesh := ledgertest.Open(t, archive), newMesh(t)
+	source.Advance()
+	lost := source.Fork()
+	changeMembers(lost, addressChange)
+	voters := []server{joinServer(t, mesh, 0, source, nil), joinServer(t, mesh, 1, source.Fork(), nil), joinServer(t, mesh, 2, source.Fork(), nil)}
+	file, _ := voters[0].draftRecovery(t, DraftRequest{})
+	if _, err := joinServer(t, mesh, 3, lost, nil).newRecoverer().Sign(t.Context(), file); err == nil || !strings.Contains(err.Error(), "would lose") {
+		t.Errorf("Sign = %v on a server with a later epoch, expected a refusal", err)
+	}
+	for index, voter := range voters {
+		result, err := voter.newRecoverer().Sign(t.Context(), file)
+		if file = result.File; err != nil || result.IsStarted != (index == 2) || errors.Is(voter.CheckHalted(), ErrHalted) == result.IsStarted {
+			t.Fatalf("voter %d: Sign = %v with isStarted=%t CheckHalted = %v, expected a halt until the third signature", index, err, result.IsStarted, voter.CheckHalted())
+		}
+	}
+	if err := errors.Join(voters[0].fetchFromPeer(t, voters[2]), voters[0].CheckHalted()); err != nil {
+		t.Errorf("err=%v, expected a signer to import the recovery and resume", err)
+	}
+}
+
+func TestRefusedRecoveryStopsNoVoter(t *testing.T) {
+	t.Parallel()
+	source, mesh := ledgertest.Open(t, archive), newMesh(t)
+	if _, err := joinServer(t, newMesh(t), 0, source, nil).newRecoverer().Draft(t.Context(), DraftRequest{}); err == nil {
+		t.Error("Draft = nil on an empty ledger, expected an error")
+	}
+	source.Advance()
+	recovered, foreign := source.Fork(), ledgertest.Open(t, membershiptest.New(1, 1))
+	recovered.Recover(certificate.Record{Generation: 1})
+	foreign.Advance()
+	voter, recoveredVoter := joinServer(t, mesh, 0, source, nil), joinServer(t, newMesh(t), 1, recovered, nil)
+	if _, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{RemovedServers: []string{"unknown"}}); err == nil {
+		t.Error("Draft = nil for an unknown server, expected an error")
+	}
+	unsigned, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	unrelated, _ := voter.draftRecovery(t, DraftRequest{KnownRecords: trustfile.KnownRecords{{1}: 4}})
+	ofOtherArchive, _ := joinServer(t, newMesh(t), 0, foreign, nil).draftRecovery(t, DraftRequest{})
+	for name, testCase := range map[string]struct {
+		signer server
+		file   trustfile.RecoveryFile
+	}{"no admin": {voter, unsigned.File}, "another archive": {voter, ofOtherArchive}, "does not supersede": {recoveredVoter, unrelated}} {
+		if _, err := testCase.signer.newRecoverer().Sign(t.Context(), testCase.file); err == nil || testCase.signer.CheckHalted() != nil {
+			t.Errorf("%s: Sign = %v and CheckHalted = %v, expected a refusal that changes nothing", name, err, testCase.signer.CheckHalted())
+		}
+	}
+}
+
+// accept returns the result of a preview, after it has confirmed that.
+func (s server) accept(t *testing.T, source *ledgertest.Ledger) (string, error) {
+	var request AcceptRequest
+	if source != nil {
+		chain, err := source.Chain(0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Chain = signing.Encode(chain)
+	}
+	reason, err := s.newRecoverer().Accept(request)
+	if s.isChangingHistory.Load() {
+		t.Fatal("the preview has changed the history")
+	}
+	if request.ExpectedReason = reason; reason != "" {
+		return s.newRecoverer().Accept(request)
+	}
+	return reason, err
+}
+
+func TestAcceptAbandonsOnlyAConflictingHistory(t *testing.T) {
+	t.Parallel()
+	lost, recovered := createRecovery(t, archive)
+	original, fork := newBranches(t, archive, 20)
+	ancestor := original.Fork()
+	advanceEpochs(original, 3)
+	for name, testCase := range map[string]struct {
+		own, peer, archiveFile, expected *ledgertest.Ledger
+		isRefused                        bool
+	}{
+		"recovery":                 {own: lost, peer: recovered, expected: recovered},
+		"recovery by archive file": {own: lost, archiveFile: recovered, expected: recovered},
+		"fork":                     {own: fork, peer: original, isRefused: true},
+		"fork by archive file":     {own: fork, peer: original, archiveFile: original, expected: original},
+		"superseded archive file":  {own: recovered, archiveFile: lost},
+		"earlier archive file":     {own: original, archiveFile: ancestor},
+		"later archive file":       {own: ancestor, archiveFile: original},
+	} {
+		mesh := newMesh(t)
+		voter := joinServer(t, mesh, 0, testCase.own, nil)
+		if testCase.peer != nil {
+			voter.compareWith(t, joinMirror(t, mesh, 1, testCase.peer))
+		}
+		reason, err := voter.accept(t, testCase.archiveFile)
+		if (err != nil) != testCase.isRefused || (reason != "") != (testCase.expected != nil) {
+			t.Errorf("%s: Accept = %q, %v", name, reason, err)
+		} else if testCase.expected != nil {
+			if err := voter.Run(t.Context()); !errors.Is(err, ErrObsoleteLedger) || voter.anchor.Get().Checkpoint.Header != testCase.expected.Current().Header {
+				t.Errorf("%s: Run = %v, expected ErrObsoleteLedger and the accepted anchor", name, err)
+			}
+		}
+	}
+}
+
+func TestAcceptanceMakesAServerIntactOnceAndOnlyAtTheFirstHeader(t *testing.T) {
+	t.Parallel()
+	l, halts := ledgertest.Open(t, archive), &HaltStore{}
+	l.Advance()
+	first := l.Recover(certificate.Record{Generation: 1})
+	if err := halts.accept(first.HeaderHash); err != nil {
+		t.Fatal(err)
+	}
+	for index, state := range []*ledger.State{l.Advance(), first, first} {
+		store := anchor.NewInMemory(trustfile.Anchor{Voting: epoch.Anchor{IsIncomplete: true}})
+		if err := halts.ApplyAcceptance(state, store); err != nil || store.Get().Voting.IsIncomplete != (index != 1) {
+			t.Errorf("start %d: ApplyAcceptance = %v with isIncomplete=%t", index, err, store.Get().Voting.IsIncomplete)
+		}
+	}
+}
