@@ -36,6 +36,8 @@ type Server struct {
 	RepairCount       int  `json:"repair_count"`
 	IsFull            bool `json:"full"`
 	IsDraining        bool `json:"draining"`
+	// HasAdoptedTree means that the server serves an existing directory, from which only its operator can delete a purged file.
+	HasAdoptedTree bool `json:"adopted_tree,omitempty"`
 }
 
 // Holders lists a file's audited holders: the answer of /v1/holders.

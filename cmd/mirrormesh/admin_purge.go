@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,8 @@ func newPurgeCommand(global *globalOptions) *cobra.Command {
 		Use: "purge REFERENCE...", Short: "Delete the bytes of retired files before the retention period ends", Args: cobra.MinimumNArgs(1),
 		Long: `
 A reference is a file, a directory or a hash, and covers each of its retired versions. Every server
-that is online deletes the bytes within a minute. It needs the admins, and cannot be undone.
+that is online deletes the bytes within a minute, except from an adopted tree: the report names the
+servers that have one. It needs the admins, and cannot be undone.
 In an archive of format 1, the deletion of a new file takes up to 17 hours.`,
 		Example: "  mirrormesh admin purge surveys/2026/raw --key admin.key",
 	}, draft.build)
@@ -34,7 +36,11 @@ In an archive of format 1, the deletion of a new file takes up to 17 hours.`,
 		err := runFlow(command, arguments)
 		if errors.Is(err, errAlreadyPurged) {
 			report := changeReport{Description: []string{}, Certified: true, Epoch: draft.archive.Epoch().Number}
-			return global.printResult(command, report, func(output io.Writer) { printLine(output, "Already purged. Certified as of epoch %d", report.Epoch) })
+			report.AdoptingServers = draft.adoptingServers
+			return global.printResult(command, report, func(output io.Writer) {
+				printAdoptingServers(output, report.AdoptingServers)
+				printLine(output, "Already purged. Certified as of epoch %d", report.Epoch)
+			})
 		}
 		if err == nil && draft.isFull {
 			return fmt.Errorf("one purge covers only these %d versions; repeat the command for the rest once it is certified", len(draft.versions))
@@ -52,6 +58,8 @@ type purgeDraft struct {
 	pathBytes int
 	// restorable has a restorable version of each content. No publisher has retired such a version.
 	restorable map[client.Hash]client.File
+	// adoptingServers is set if every version is already purged.
+	adoptingServers []string
 	// isFull is set once a version has been left for a further purge.
 	isFull bool
 }
@@ -69,7 +77,8 @@ func (d *purgeDraft) build(state changeContext, references []string) (membership
 		}
 	}
 	if len(d.versions) == 0 {
-		return change, errAlreadyPurged
+		d.adoptingServers, err = d.listAdoptingServers()
+		return change, cmp.Or(err, errAlreadyPurged)
 	}
 	if d.members.HasFormat(2) {
 		change.Versions = d.versions
@@ -82,6 +91,26 @@ func (d *purgeDraft) build(state changeContext, references []string) (membership
 		}
 	}
 	return change, nil
+}
+
+// listAdoptingServers names each server that has attested an adopted tree.
+func (c changeContext) listAdoptingServers() (names []string, _ error) {
+	servers, err := c.archive.FetchServers(c.command.Context())
+	for _, server := range servers {
+		if server.HasAdoptedTree {
+			names = append(names, fmt.Sprintf("%s (%s)", server.Name, server.Operator))
+		}
+	}
+	return names, err
+}
+
+func printAdoptingServers(output io.Writer, names []string) {
+	if len(names) > 0 {
+		printLine(output, "The bytes may remain in the adopted trees of these servers, which only their operators can modify. 'mirrormesh doctor' there names the files:")
+	}
+	for _, name := range names {
+		printLine(output, "  %s", name)
+	}
 }
 
 // loadRestorableVersions returns, for each content, a restorable version that was replaced after afterEpoch.

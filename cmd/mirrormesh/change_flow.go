@@ -153,8 +153,10 @@ type changeReport struct {
 	QuorumUntilClaim *governance.Quorum `json:"quorum_until_claim,omitempty"`
 	// MissingSignatures is empty when the change can be submitted.
 	MissingSignatures string `json:"missing_signatures,omitempty"`
-	Certified         bool   `json:"certified"`
-	Epoch             uint64 `json:"epoch"`
+	// AdoptingServers is set for a purge. It names the servers whose adopted trees may keep the bytes.
+	AdoptingServers []string `json:"adopting_servers,omitempty"`
+	Certified       bool     `json:"certified"`
+	Epoch           uint64   `json:"epoch"`
 }
 
 func (f changeFlags) run(global *globalOptions, state changeContext, file governance.ChangeFile) error {
@@ -193,6 +195,11 @@ func (f changeFlags) run(global *globalOptions, state changeContext, file govern
 		Description: governance.Describe(file.Change), Certified: isCertified,
 		QuorumBefore: governance.ComputeQuorum(state.members), QuorumAfter: governance.ComputeQuorum(preview.Result()),
 		QuorumUntilClaim: governance.ComputeInterimQuorum(state.members, preview.Result()),
+	}
+	if file.Change.Kind == membership.PurgeObjects {
+		if report.AdoptingServers, err = state.listAdoptingServers(); err != nil {
+			return err
+		}
 	}
 	if signatureErr != nil {
 		report.MissingSignatures = signatureErr.Error()
@@ -233,6 +240,7 @@ func printChangePreview(output io.Writer, report changeReport) {
 	for _, line := range report.Description {
 		printLine(output, "%s", line)
 	}
+	printAdoptingServers(output, report.AdoptingServers)
 	if report.QuorumUntilClaim != nil {
 		printLine(output, "Quorum now:   %s\nUntil another server of the operator has claimed its vote: %s\nQuorum after: %s",
 			report.QuorumBefore, report.QuorumUntilClaim, report.QuorumAfter)

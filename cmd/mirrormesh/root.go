@@ -142,6 +142,9 @@ func runCommandLine(ctx context.Context, arguments []string, stdout, stderr io.W
 	output := &checkedWriter{writer: stdout}
 	root.SetOut(output)
 	root.SetErr(stderr)
+	root.PersistentPreRunE = func(command *cobra.Command, operands []string) error {
+		return checkArguments(command, arguments, operands)
+	}
 	started := false
 	trackStart(root, &started)
 	addCompletionCommand(root)

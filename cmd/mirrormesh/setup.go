@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -93,7 +94,10 @@ func (f *setupFlags) complete(directory string) error {
 	}
 	settings.Peer.Listen, settings.Storage.Quota = ":"+peerPort, f.capacity
 	if address, err := netip.ParseAddr(publicURL.Hostname()); err == nil && address.IsLoopback() {
-		bindToHost(address.String(), &settings.Public.Listen, &settings.Peer.Listen)
+		bindToHost(address.String(), &settings.Peer.Listen)
+		if strings.HasPrefix(settings.Public.Listen, ":") { // Otherwise --listen names a host.
+			bindToHost(address.String(), &settings.Public.Listen)
+		}
 		if settings.Admin.Listen == config.Default().Admin.Listen {
 			bindToHost(address.String(), &settings.Admin.Listen)
 		}

@@ -121,7 +121,7 @@ export const attestation = structure({
   draining: flag,
   scrubbing: flag,
   duplicate: optional(structure({ incarnation, sequence: uint64, firstSequence: uint64 })),
-  shardFlags: optional(structure({ linked: shardSet, oversized: shardSet })),
+  shardFlags: optional(structure({ linked: shardSet, oversized: shardSet, adoptedTree: flag })),
   flagExpiries: optional(list(tuple({ server: uint32, time: uint64 }))),
   measurements: optional(list(tuple({ server: uint32, roundTrip: uint32, maxRate: uint32 }))),
   ledgerStalled: flag,

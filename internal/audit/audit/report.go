@@ -18,7 +18,7 @@ func DescribeServers(snapshot *Snapshot, statuses ...*ServerStatus) []protocol.S
 			PublicURL: status.PublicURL, IsVoter: operator.Voter == status.Key, Epoch: status.Epoch,
 			AttestedAt: status.AttestedAt.UTC(), LastPassAt: status.LastPassAt.UTC(), PassCount: status.PassCount, AuditorCount: status.AuditorCount,
 			ClaimedShardCount: status.Claimed.Shards.Len(), AuditedShardCount: status.Audited.Shards.Len(),
-			RepairCount: len(status.Repairs), IsFull: status.Full, IsDraining: status.Draining,
+			RepairCount: len(status.Repairs), IsFull: status.Full, IsDraining: status.Draining, HasAdoptedTree: status.ShardFlags.HasAdoptedTree,
 		}
 	}
 	return reports

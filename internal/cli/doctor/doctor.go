@@ -72,6 +72,7 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 	if len(status.AdoptDirectories) > 0 || status.LastAdoption.Error != "" {
 		results = append(results, checkAdoption(status))
 	}
+	results = append(results, checkWithheldFiles(status)...)
 	if limit := status.DescriptorLimit; limit > 0 && limit < descriptors.MinAdvisedLimit {
 		results = append(results, newResult("open files", Warning, "The server may open %d files, which limits its readers. Raise that to %d, as with LimitNOFILE.", limit, descriptors.FullLimit))
 	}
@@ -146,6 +147,17 @@ func checkAdoption(status node.ControlStatus) Result {
 		return newResult("adoption", Warning, "%d files or directories were unreadable or being written. %s", last.SkippedCount, remedy)
 	}
 	return newResult("adoption", Passed, "The last finished walk found %d files.", last.FileCount)
+}
+
+// checkWithheldFiles has a result for each file that must not be kept or served, and may be.
+func checkWithheldFiles(status node.ControlStatus) (results []Result) {
+	for _, path := range status.PurgedAdoptedFiles {
+		results = append(results, newResult("purged file", Failed, "%q has bytes that the admins purged. The server never modifies an adopted tree, so delete it yourself.", path))
+	}
+	for _, entry := range status.UnmatchedBlocks {
+		results = append(results, newResult("blocked file", Warning, "public.blocked has %q, which names no file of the archive. Write the path as 'mirrormesh ls' prints it.", entry))
+	}
+	return results
 }
 
 func checkClock(status node.ControlStatus) Result {

@@ -39,6 +39,8 @@ func TestChecksGradeTheirInput(t *testing.T) {
 		{checkDirectory("/dev"), Warning, "is a mount point"},
 		{checkDirectory(filepath.Join(directory, "absent")), Failed, "Mount the disk"},
 		{checkFiles(config.Config{ArchiveFile: archiveFile, DataDirectory: directory, StateHook: "/bin/echo changed"}), Warning, "state_hook cannot run"},
+		{checkWithheldFiles(node.ControlStatus{PurgedAdoptedFiles: []string{"/srv/a"}})[0], Failed, "/srv/a"},
+		{checkWithheldFiles(node.ControlStatus{UnmatchedBlocks: []string{"dat"}})[0], Warning, `"dat"`},
 		{checkDisk(node.ControlStatus{IsDraining: true}), Warning, "drain --cancel"},
 		{checkDisk(node.ControlStatus{AnchorError: "permission denied"}), Failed, "permission denied"},
 		{checkDisk(node.ControlStatus{StorageError: "permission denied", IsFull: true}), Failed, "permission denied"},

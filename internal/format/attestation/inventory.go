@@ -31,6 +31,8 @@ type ShardFlags struct {
 	Linked ShardSet `cbor:"1,keyasint"`
 	// Oversized shards have a file that exceeds the signer's available space.
 	Oversized ShardSet `cbor:"2,keyasint"`
+	// HasAdoptedTree means that the signer serves a directory that it never modifies, from which no purge deletes a file.
+	HasAdoptedTree bool `cbor:"3,keyasint,omitempty"`
 }
 
 // ClaimDigest identifies an inventory, whatever its epoch.

@@ -1,6 +1,7 @@
 package blocklist
 
 import (
+	"net/url"
 	"strings"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 )
 
 func FuzzAcceptedEntryMatchesOnlyWhatItNames(f *testing.F) {
-	for _, entry := range []string{"a/b/", "/c.txt", "a//b", "sha256:00", "blake3:" + strings.Repeat("aB", 32)} {
+	for _, entry := range []string{"a/b/", "/c.txt", "/files/%61", "a//b", "sha256:00", "blake3:" + strings.Repeat("aB", 32)} {
 		f.Add(entry, "a/bc")
 	}
 	f.Fuzz(func(t *testing.T, entry, otherPath string) {
@@ -29,7 +30,9 @@ func FuzzAcceptedEntryMatchesOnlyWhatItNames(f *testing.F) {
 		if err := manifest.ValidatePath(path); err != nil || !list.Contains(content.ID{}, path) || !list.Contains(content.ID{}, path+"/child") {
 			t.Errorf("entry=%q must match path=%q and its children: err=%v", entry, path, err)
 		}
-		if actual, expected := list.Contains(content.ID{}, otherPath), strings.HasPrefix(otherPath+"/", path+"/"); actual != expected {
+		urlPath, _ := url.PathUnescape(strings.TrimSuffix(strings.TrimPrefix(entry, "/files/"), "/"))
+		isInURLPath := strings.HasPrefix(entry, "/files/") && manifest.ValidatePath(urlPath) == nil && strings.HasPrefix(otherPath+"/", urlPath+"/")
+		if actual, expected := list.Contains(content.ID{}, otherPath), isInURLPath || strings.HasPrefix(otherPath+"/", path+"/"); actual != expected {
 			t.Errorf("entry=%q: Contains(%q) = %t, expected %t", entry, otherPath, actual, expected)
 		}
 	})

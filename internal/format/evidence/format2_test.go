@@ -22,7 +22,7 @@ func setOptionalFields(s *attestation.Statement) {
 	s.Repairs = []attestation.Repair{{Shard: 1, StartUnixMilli: 2, StoredCount: 3, TotalCount: 4, RemainingBytes: 5, Cursor: math.MaxUint64, Epoch: 8}}
 	s.Full, s.Draining, s.Scrubbing = true, true, true
 	s.Duplicate = &attestation.Duplicate{Incarnation: signing.Incarnation{7}, Sequence: 2, FirstSequence: 1}
-	s.ShardFlags = attestation.ShardFlags{Linked: attestation.NewShardSet(1), Oversized: attestation.NewShardSet(300)}
+	s.ShardFlags = attestation.ShardFlags{Linked: attestation.NewShardSet(1), Oversized: attestation.NewShardSet(300), HasAdoptedTree: true}
 	s.FlagExpiries = []attestation.FlagExpiry{{Server: 1, UnixSeconds: 1_800_000_600}}
 	s.Measurements = []attestation.Measurement{{Server: 1, RoundTripMillis: 90, MaxRateMbit: 500}}
 }

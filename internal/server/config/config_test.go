@@ -49,6 +49,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{minimalFile + "listen = 'host'\n", "peer.listen"},
 		{minimalFile + "blocked_servers = ['abc']\n", "64 hexadecimal digits"},
 		{minimalFile + "[storage]\nquota = '1,5 TB'\n", "no comma"},
+		{minimalFile + "[storage]\nreceive_bytes_per_second = '100 Mb'\n", "a unit of bits"},
 		{minimalFile + "[storage]\nquota = -5\n", "storage.quota: -5 must be at least 0"},
 		{minimalFile + "[storage]\nquota = 1.5\n", "a fraction and no unit"},
 		{strings.Replace(minimalFile, "server.key", "data/server.key", 1), "outside data_directory"},

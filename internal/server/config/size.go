@@ -3,11 +3,15 @@ package config
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 )
+
+// bitUnitPattern matches units such as Mb and Gib. A unit in one letter case, such as mb, means bytes.
+var bitUnitPattern = regexp.MustCompile(`[KMGTPE]i?b\s*$`)
 
 // ByteSize is a byte count that is written as a number with an optional unit, such as "4 TB" or "512MiB".
 type ByteSize int64
@@ -21,6 +25,9 @@ func (s *ByteSize) UnmarshalText(text []byte) error {
 	}
 	if _, err := strconv.ParseFloat(strings.TrimSpace(string(text)), 64); err == nil && strings.Contains(string(text), ".") {
 		return fmt.Errorf("size %.40q has a fraction and no unit; write a unit, as in \"1.5 TB\"", text)
+	}
+	if bitUnitPattern.Match(text) {
+		return fmt.Errorf("size %.40q has a unit of bits, and must be in bytes; divide by 8 and write a capital B, as in \"12.5 MB\" for 100 Mbit", text)
 	}
 	*s = ByteSize(count)
 	return nil

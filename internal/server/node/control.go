@@ -53,6 +53,10 @@ type ControlStatus struct {
 	AdoptDirectories   []string          `json:"adopt_directories"`
 	// LastAdoption shows what the server's user can read of AdoptDirectories.
 	LastAdoption holdings.AdoptResult `json:"last_adoption"`
+	// PurgedAdoptedFiles have purged bytes, in a tree that the server does not modify.
+	PurgedAdoptedFiles []string `json:"purged_adopted_files,omitempty"`
+	// UnmatchedBlocks are the entries of public.blocked that name no file of the archive.
+	UnmatchedBlocks []string `json:"unmatched_blocks,omitempty"`
 	// DescriptorLimit is the limit on open files of the process.
 	DescriptorLimit int `json:"descriptor_limit"`
 	// AnchorError is empty unless the latest write of the anchor file failed.
@@ -190,6 +194,7 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 		Status: n.describeNodeStatus(), Epoch: s.Ledger.Current().Header.Epoch, ClockOffsetSeconds: s.Gossip.ClockOffset().Seconds(),
 		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
 	}
+	result.PurgedAdoptedFiles, result.UnmatchedBlocks = s.Holdings.ListPurgedAdopted(), s.Repairer.ListUnmatchedBlocks()
 	result.LastAdoption = s.Holdings.GetAdoptResult()
 	result.AbandonedLedgers, _ = n.abandoned.listPaths() // The log has that error.
 	result.HistoryConflicts = s.Catchup.DescribeConflicts()

@@ -76,6 +76,7 @@ func (s *Service) AdoptAndReport(ctx context.Context) (AdoptStatus, error) {
 		},
 		OnProgress: func(counts objectstore.AdoptCounts) { s.withLock(func() { s.adoptStatus.AdoptCounts = counts }) },
 	})
+	s.logFailure("find purged adopted files", s.collector.purgedAdopted.update(ctx))
 	result := AdoptResult{AdoptCounts: s.AdoptStatus().AdoptCounts}
 	if err != nil {
 		result.Error, result.IsFull = err.Error(), errors.Is(err, objectstore.ErrFull) || durable.IsDiskFull(err)

@@ -228,3 +228,17 @@ func TestAdoptResultDescribesTheLastWalk(t *testing.T) {
 	requireError(t, h.Adopt(t.Context()), nil)
 	requireEqual(t, "result", h.GetAdoptResult(), holdings.AdoptResult{AdoptCounts: objectstore.AdoptCounts{FileCount: 1, ByteCount: 1, HashedCount: 1}})
 }
+
+func TestPurgeNamesTheAdoptedFileThatKeepsItsBytes(t *testing.T) {
+	h, objects, paths := newAdoptingHarness(t)
+	requireEqual(t, "hasAdoptedTree", h.ShardFlags().HasAdoptedTree, true)
+	h.ledger.Retire("test", objects[1].ID.String())
+	h.purge(objects[0], 1)
+	for range 2 {
+		waitUntil(t, "the purged file is named", func() bool { return slices.Equal(h.ListPurgedAdopted(), paths[:1]) })
+		h.start()
+	}
+	waitUntil(t, "the purged file is named", func() bool { return len(h.ListPurgedAdopted()) > 0 })
+	requireError(t, os.Remove(paths[0]), nil)
+	requireEqual(t, "purgedCount after the deletion", len(h.ListPurgedAdopted()), 0)
+}

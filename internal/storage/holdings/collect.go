@@ -17,6 +17,7 @@ type collector struct {
 	afterRemoval func(removed []content.ID, err error) error
 	// purgedRevision is the admin revision whose purges have all been carried out, or 0.
 	purgedRevision atomic.Uint64
+	purgedAdopted  purgedAdoptedFiles
 }
 
 // runCollector deletes orphans and purged objects, and watches the free space.

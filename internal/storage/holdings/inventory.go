@@ -50,6 +50,7 @@ func (s *Service) Inventory() (inventory attestation.Inventory) {
 // ShardFlags returns the flags of an attestation. It does no I/O.
 func (s *Service) ShardFlags() (flags attestation.ShardFlags) {
 	s.inventory.update(func(c *claims) { flags = c.getShardFlags() })
+	flags.HasAdoptedTree = len(s.config.AdoptDirectories) > 0
 	return flags
 }
 

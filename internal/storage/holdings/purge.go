@@ -85,7 +85,7 @@ func (c *collector) collectPurges(ctx context.Context) {
 	}
 	c.logFailure("cancel writes of purged objects", c.cancelPurgedWrites())
 	revision := c.config.Ledger.Current().Members.AdminRevision
-	if c.purgedRevision.Swap(revision) < revision && c.logFailure("delete purged objects", c.deletePurged(ctx)) {
+	if c.purgedRevision.Swap(revision) < revision && c.logFailure("delete purged objects", errors.Join(c.deletePurged(ctx), c.purgedAdopted.update(ctx))) {
 		c.purgedRevision.Store(0)
 	}
 }

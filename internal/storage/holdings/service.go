@@ -181,7 +181,7 @@ func New(config Config) (*Service, error) {
 		environment: shared, isOversized: s.isOversized, isFull: s.IsFull, claims: newClaims(config.Policy.ShardBits),
 		scanTrigger: make(trigger, 1), saveTrigger: make(trigger, 1),
 	}
-	s.collector = &collector{environment: shared, afterRemoval: s.afterRemoval}
+	s.collector = &collector{environment: shared, afterRemoval: s.afterRemoval, purgedAdopted: purgedAdoptedFiles{environment: shared}}
 	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
 	s.mayHaveStaleLinks.Store(s.isAdopting.Load())
 	if err := s.loadState(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"iter"
 	"math"
 	"strings"
 
@@ -59,12 +60,30 @@ func (s *Store) openAdoptIndex() (index *adoptIndex, err error) {
 		return nil, err
 	}
 	index.output = bufio.NewWriter(next)
-	// Without a previous index, or past damage in it, files are hashed again.
-	if previous, err := s.fileSystem.Open(s.join(adoptIndexName)); err == nil {
-		index.previous, index.decoder = previous, cbor.NewDecoder(io.NewSectionReader(previous, 0, math.MaxInt64))
-		index.advance()
-	}
+	index.openPrevious()
 	return index, nil
+}
+
+// openPrevious ignores an error. Without a previous index, or past damage in it, files are hashed again.
+func (x *adoptIndex) openPrevious() {
+	if previous, err := x.store.fileSystem.Open(x.store.join(adoptIndexName)); err == nil {
+		x.previous, x.decoder = previous, cbor.NewDecoder(io.NewSectionReader(previous, 0, math.MaxInt64))
+		x.advance()
+	}
+}
+
+// ListAdopted yields the path and the ID of each file that the last walk found, whether or not it has a link.
+func (s *Store) ListAdopted() iter.Seq2[string, content.ID] {
+	return func(yield func(string, content.ID) bool) {
+		index := &adoptIndex{store: s}
+		if index.openPrevious(); index.previous == nil {
+			return
+		}
+		defer func() { _ = index.previous.Close() }() // Read-only.
+		for index.head != nil && yield(string(index.head.Path), index.head.ID) {
+			index.advance()
+		}
+	}
 }
 
 // advance returns the head and reads the entry after it.

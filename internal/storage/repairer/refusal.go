@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -37,7 +38,16 @@ func (s *Service) MarkRefusedShards(flags attestation.ShardFlags) attestation.Sh
 	if len(*refused) == 0 {
 		return flags
 	}
-	return attestation.ShardFlags{Linked: flags.Linked.With(*refused...), Oversized: flags.Oversized.With(*refused...)}
+	flags.Linked, flags.Oversized = flags.Linked.With(*refused...), flags.Oversized.With(*refused...)
+	return flags
+}
+
+// ListUnmatchedBlocks returns the entries of the block list that name no file of the archive.
+func (s *Service) ListUnmatchedBlocks() []string {
+	return s.blocked.Load().ListUnmatched(s.config.Ledger.Current().Tree, func(id content.ID) bool {
+		_, isKnown, err := s.config.Ledger.LookupID(id)
+		return isKnown || err != nil
+	})
 }
 
 // trackRefusals keeps the shards of [Service.MarkRefusedShards] current until ctx ends.
@@ -94,6 +104,11 @@ func (s *Service) updateBlockScan(ctx context.Context, scan *blockScan) error {
 		})
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
+		}
+	}
+	if next.list != scan.list {
+		for _, entry := range s.ListUnmatchedBlocks() {
+			s.config.Logger.Warn("an entry of public.blocked names no file of the archive", "entry", entry)
 		}
 	}
 	next.nextAt = time.Now().Add(blockScanPauseFactor * time.Since(startedAt))

@@ -2,6 +2,7 @@ package repairer
 
 import (
 	"context"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
@@ -41,5 +43,21 @@ func TestRefusalsAreAttestedBeforeTheFirstScanSucceeds(t *testing.T) {
 			}
 			s.trackRefusals(ctx)
 		}
+	}
+}
+
+func TestBlockEntriesThatNameNoFileAreListed(t *testing.T) {
+	source := ledgertest.Open(t, membershiptest.New(1, 1))
+	source.Publish(map[string][]byte{"data/site notes.txt": {1}})
+	matched := []string{"data", "data/site notes.txt", "/files/data/site%20notes.txt", "blake3:" + content.DescribeBytes([]byte{1}).ID.String()}
+	expected := []string{"dat", "data/site%20notes.txt", "Data/", "blake3:" + content.ID{1}.String()}
+	blocked, err := blocklist.Parse(slices.Concat(matched, expected))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &Service{config: Config{Ledger: source}}
+	s.SetBlocked(blocked)
+	if actual := s.ListUnmatchedBlocks(); !slices.Equal(actual, expected) {
+		t.Errorf("unmatched=%q, expected %q", actual, expected)
 	}
 }
