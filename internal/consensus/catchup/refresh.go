@@ -95,8 +95,8 @@ type refresher struct {
 // a file is readable everywhere once it is saved. Concurrent calls share a poll. It takes one round trip
 // if nothing is newer. If too few peers answer, it polls again for isolationTimeout and then returns
 // what it knows, since reads need no quorum. After an error the caller must not answer.
-func (s *Service) FindNewestEpoch(ctx context.Context, scope Scope) (uint64, error) {
-	epoch, _, err := s.findEpoch(ctx, scope)
+func (s *Service) FindNewestEpoch(ctx context.Context) (uint64, error) {
+	epoch, _, err := s.findEpoch(ctx, ScopeSample)
 	return epoch, err
 }
 

@@ -23,8 +23,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -40,8 +38,6 @@ const (
 	// maxLargeRequestCount bounds the requests with large answers that are computed at once.
 	maxLargeRequestCount = 4
 	largeRequestTimeout  = 2 * time.Second
-	// importTimeout is how long a request waits for the ledger to reach an epoch that peers have proven.
-	importTimeout = 1500 * time.Millisecond
 	// maxSmallChainBytes is the size of transitions above which a query is a large request.
 	maxSmallChainBytes = 64 << 10
 	// unknownRoutePattern matches the requests under /v1/ that no route does.
@@ -52,20 +48,8 @@ const (
 type Catchup interface {
 	// Ready is closed once the ledger has the newest epoch that peers can prove.
 	Ready() <-chan struct{}
-	// FindNewestEpoch asks peers, for a bounded time. The ledger may not have that epoch yet.
-	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
-	// ConfirmEpoch asks a member of every quorum. isConfirmed is false if too few answered.
-	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
-	// ConfirmEpochWithoutLease is ConfirmEpoch for an answer that is not a miss.
-	ConfirmEpochWithoutLease(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
-	// FindRecentEpoch accepts a confirmation of the last seconds, and rarely waits.
-	FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool)
-	// WaitForRecentEpoch is FindRecentEpoch that waits up to 2 s for a running poll.
-	WaitForRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool)
-	// IsIsolated reports whether the polls of the last seconds have reached too few voters.
-	IsIsolated() bool
-	// IsUnchangedSince reports whether no certified epoch after epoch changes key. False proves nothing.
-	IsUnchangedSince(ctx context.Context, key lease.Key, epoch uint64) bool
+	// FindNewestEpoch asks a few peers, for a bounded time. The ledger may not have that epoch yet.
+	FindNewestEpoch(ctx context.Context) (uint64, error)
 	// Certificate returns the certificate of a past epoch.
 	Certificate(ctx context.Context, epoch uint64) (certificate.Certificate, error)
 }
@@ -211,12 +195,6 @@ func (h *Handler) handleCBOR(pattern string, serve endpoint) {
 			status, text := h.classifyError(pattern, err)
 			h.writeResponse(writer, pattern, status, "text/plain; charset=utf-8", []byte(text+"\n"))
 		} else {
-			if answer, ok := value.(*protocol.Answer); ok && answer.IsUnconfirmed {
-				writer.Header().Set(protocol.UnconfirmedHeader, "1")
-				if answer.IsIsolated {
-					writer.Header().Set(protocol.IsolatedHeader, "1")
-				}
-			}
 			h.writeResponse(writer, pattern, http.StatusOK, protocol.ContentType, signing.Encode(value))
 		}
 	})
@@ -287,21 +265,3 @@ func readBody(request *http.Request, maxBytes int64) ([]byte, error) {
 	return body, nil
 }
 
-// refreshLedger fetches a newer epoch if a peer has one. It fails while a certified epoch is still
-// being fetched, since "not found" could then be false. The client library asks another server.
-func (h *Handler) refreshLedger(ctx context.Context) error {
-	epoch, err := h.config.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
-	if err != nil {
-		return &statusError{http.StatusServiceUnavailable, err}
-	}
-	return h.waitForImport(ctx, epoch)
-}
-
-func (h *Handler) waitForImport(ctx context.Context, epoch uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, importTimeout)
-	defer cancel()
-	if h.config.Ledger.WaitForEpoch(ctx, epoch) != nil {
-		return &statusError{http.StatusServiceUnavailable, catchup.ErrBehind}
-	}
-	return nil
-}

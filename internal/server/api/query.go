@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -42,15 +41,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		return nil, err
 	}
 	answer := &protocol.Answer{Operator: -1}
-	var proof *certifier.Proof
-	if query.Refresh {
-		err = h.refreshForQuery(ctx, query)
-	} else if h.config.Freshness == nil || !query.Fresh && !query.WithWaits {
-		answer.IsUnconfirmed, err = h.checkRecentEpoch(ctx, query)
-		answer.IsIsolated = answer.IsUnconfirmed && h.config.Catchup.IsIsolated()
-	} else {
-		proof, err = addFreshness(ctx, h.config, query, answer)
-	}
+	proof, err := addFreshness(ctx, h.config, query, answer)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +97,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	if isRelayRequested || hasNonce || request.URL.RawQuery == protocol.RoutingParameter {
 		h.addRouting(answer, trace)
 	}
-	if isRelayRequested && !answer.IsUnconfirmed {
+	if isRelayRequested {
 		answer.Routing.Relay = h.offerRelay(trace)
 	}
 	return answer, nil
@@ -157,7 +148,7 @@ func (h *Handler) locateDigest(ctx context.Context, digest *protocol.Digest) (*p
 // walkManifest runs query at the client's root if that gives the current result, since the client
 // then verifies no certificate and keeps its cached pages. Otherwise it uses the root of state.
 func (h *Handler) walkManifest(query protocol.Query, state *ledger.State) (trace *protocol.Trace, isNewest bool, err error) {
-	needsNewest := !query.Pinned && (query.Newest || query.Refresh || query.WithMembership || query.WithWaits)
+	needsNewest := !query.Pinned && (query.Newest || query.WithMembership || query.WithWaits)
 	if !needsNewest {
 		trace, err = query.Walk(manifest.Tree{Root: query.Root, Source: h.config.Ledger.Pages()})
 		isUnknownRoot := errors.Is(err, manifest.ErrMissingPage)

@@ -37,10 +37,12 @@ func (h *Handler) getEpoch(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, newStatusError(http.StatusBadRequest, "epoch=%.40q must be a whole number", request.PathValue("epoch"))
 	}
-	if epoch > h.config.Ledger.Current().Header.Epoch {
-		if err := h.refreshForQuery(request.Context(), protocol.Query{AsOf: epoch}); err != nil {
-			return nil, err
-		}
+	err = h.catchUpWithClient(request.Context(), epoch)
+	if err == nil && epoch > h.config.Ledger.Current().Header.Epoch {
+		err = h.ConfirmLedger(request.Context())
+	}
+	if err != nil {
+		return nil, err
 	}
 	state := h.config.Ledger.Current()
 	if epoch > state.Header.Epoch {
@@ -97,7 +99,7 @@ func (h *Handler) getHolders(request *http.Request) (any, error) {
 	}
 	record, ok, err := h.config.Ledger.LookupHash(id, false)
 	if err == nil && (!ok || !record.IsLive() || h.isRetiredInNewerEpoch(request.Context(), record)) {
-		if err := h.refreshForQuery(request.Context(), protocol.Query{Digest: &protocol.Digest{Hash: id}}); err != nil {
+		if err := h.ConfirmLedger(request.Context()); err != nil {
 			return nil, err
 		}
 		record, ok, err = h.config.Ledger.LookupHash(id, false)

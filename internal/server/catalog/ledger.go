@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -28,13 +28,15 @@ var errNotReady = errors.New("this server is still fetching the newest epoch")
 // Catchup finds newer epochs. catchup.Service implements it.
 type Catchup interface {
 	Ready() <-chan struct{}
-	// FindNewestEpoch returns within a bounded time. The epoch is the ledger's, or else NewerEpoch's.
-	FindNewestEpoch(ctx context.Context, scope catchup.Scope) (uint64, error)
-	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
-	ConfirmEpochWithoutLease(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
-	FindRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool)
-	IsUnchangedSince(ctx context.Context, key lease.Key, epoch uint64) bool
+	// FindNewestEpoch asks a few peers, for a bounded time. The epoch is the ledger's, or else NewerEpoch's.
+	FindNewestEpoch(ctx context.Context) (uint64, error)
 	NewerEpoch() *catchup.NewerEpoch
+}
+
+// Freshness holds the voters' certificate. certifier.Service implements it.
+type Freshness interface {
+	// FindProof returns a certificate, or nil, and the earliest epoch from which an answer is fresh now.
+	FindProof(ctx context.Context) (proof *certifier.Proof, epoch uint64)
 }
 
 // Directory describes servers. api.Handler implements it.
@@ -48,10 +50,10 @@ type Directory interface {
 type Ledger struct {
 	Ledger  *ledger.Ledger
 	Catchup Catchup
+	Freshness Freshness
 	Directory
 
 	resolutions resolutionCache
-	pauses      pauseDetector
 	purges      purgeSearch
 }
 
@@ -64,50 +66,28 @@ func (l *Ledger) checkReady() error {
 	}
 }
 
-// checkCurrent looks for a newer epoch if the process has been paused.
-func (l *Ledger) checkCurrent() error {
-	if err := l.checkReady(); err != nil {
-		return err
-	}
-	return l.pauses.refreshAfterPause(func() error {
-		_, err := l.Catchup.FindNewestEpoch(context.Background(), catchup.ScopeSample)
-		return err
-	})
-}
-
-// Resolve implements gateway.Catalog. A retired path may have been published again, so that answer
-// waits for a refresh too. A few voters find almost every new file, so only a real miss asks many.
+// Resolve implements gateway.Catalog. A miss costs what a hit costs, except in an epoch that the server lacks.
 func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
-	var result resolution
-	result.file, result.epoch, result.err = l.ResolveLocally(reference)
-	if result.err == nil {
-		knownEpoch, isConfirmed := l.Catchup.FindRecentEpoch(ctx)
-		if knownEpoch > result.epoch {
-			result.file, result.epoch, result.err = l.ResolveLocally(reference)
-		}
-		if result.err == nil && !isConfirmed {
-			result.file.IsUnconfirmed = true // A later confirmation may be that of a later epoch.
+	if err := l.checkReady(); err != nil {
+		return gateway.File{}, err
+	}
+	proof, freshEpoch := l.Freshness.FindProof(ctx)
+	result := l.resolveStored(reference)
+	isPinnedAhead := reference.Kind == gateway.ByPath && reference.Epoch != gateway.LatestEpoch && reference.Epoch > result.epoch
+	if isPinnedAhead { // Its command may not have waited.
+		if _, err := l.Catchup.FindNewestEpoch(ctx); err != nil {
+			return gateway.File{}, err
 		}
 	}
-	if !result.isMiss() || l.isMissFinal(ctx, reference, result) {
-		return result.file, result.err
-	}
-	knownEpoch, err := l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
-	if knownEpoch > result.epoch {
-		result = l.resolveNewest(ctx, reference)
-	}
-	isConfirmed := true
-	if err == nil && result.isMiss() {
-		knownEpoch, isConfirmed, err = l.Catchup.ConfirmEpoch(ctx)
-		if knownEpoch > result.epoch {
-			result = l.resolveNewest(ctx, reference)
-		}
+	if isPinnedAhead || proof == nil || result.epoch < freshEpoch {
+		result = l.resolveNewest(ctx, reference, proof != nil)
 	}
 	switch {
-	case err != nil:
-		return gateway.File{}, err
-	case isConfirmed:
+	case proof != nil && result.epoch >= freshEpoch:
 		return result.file, result.err
+	case result.err == nil:
+		result.file.IsUnconfirmed = true
+		return result.file, nil
 	case reference.Kind != gateway.ByPath, errors.Is(result.err, gateway.ErrRetired) && l.mayBeRestored(reference):
 		return result.file, gateway.ConvertUnconfirmedNotFound(result.err, gateway.LatestEpoch, result.epoch)
 	default:
@@ -123,27 +103,16 @@ func (l *Ledger) mayBeRestored(reference gateway.Reference) bool {
 	return isRestorable || err != nil || nextErr != nil
 }
 
-// isMissFinal reports whether no certified epoch after that of miss can change it.
-func (l *Ledger) isMissFinal(ctx context.Context, reference gateway.Reference, miss resolution) bool {
-	if reference.Kind != gateway.ByPath {
-		return l.Catchup.IsUnchangedSince(ctx, lease.ComputeHashKey(reference.Hash), miss.epoch)
-	}
-	if reference.Epoch == gateway.LatestEpoch {
-		return l.Catchup.IsUnchangedSince(ctx, lease.ComputePathKey(reference.Path), miss.epoch)
-	}
-	return reference.Epoch <= miss.epoch && !errors.Is(miss.err, gateway.ErrRetired)
-}
-
 // ResolveLocally implements gateway.Replica. While the ledger is known to be behind, it checks a
 // live file against the newer epoch, which may have retired it.
 func (l *Ledger) ResolveLocally(reference gateway.Reference) (gateway.File, uint64, error) {
-	if err := l.checkCurrent(); err != nil {
+	if err := l.checkReady(); err != nil {
 		return gateway.File{}, 0, err
 	}
 	newer := l.Catchup.NewerEpoch()
 	result := l.resolveStored(reference)
 	if result.err == nil && newer != nil && newer.Epoch > result.epoch {
-		result = l.resolveAhead(context.Background(), newer, reference, result)
+		result = l.resolveAhead(context.Background(), newer, newer.FailFastTree, reference, result)
 	}
 	return result.file, result.epoch, result.err
 }
@@ -230,7 +199,7 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 	if err := l.checkReady(); err != nil {
 		return 0, err
 	}
-	return l.Catchup.FindNewestEpoch(ctx, catchup.ScopeSample)
+	return l.Catchup.FindNewestEpoch(ctx)
 }
 
 // ConfirmEpoch implements gateway.Catalog.
@@ -238,16 +207,13 @@ func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bo
 	if err := l.checkReady(); err != nil {
 		return 0, false, err
 	}
-	return l.Catchup.ConfirmEpochWithoutLease(ctx)
-}
-
-// IsRecentlyConfirmed implements gateway.Catalog.
-func (l *Ledger) IsRecentlyConfirmed(ctx context.Context) bool {
-	if l.checkReady() != nil {
-		return false
+	proof, freshEpoch := l.Freshness.FindProof(ctx)
+	newer := l.Catchup.NewerEpoch()
+	epoch = l.Ledger.Current().Header.Epoch
+	if newer != nil && (proof == nil || epoch < freshEpoch) {
+		epoch = max(epoch, newer.Epoch)
 	}
-	_, isConfirmed := l.Catchup.FindRecentEpoch(ctx)
-	return isConfirmed
+	return epoch, proof != nil && epoch >= freshEpoch, nil
 }
 
 // List implements gateway.Catalog. Each batch uses the newest tree, which answers

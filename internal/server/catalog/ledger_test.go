@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -21,41 +21,34 @@ type fakeCatchup struct {
 	err       error
 	store     *ledgertest.Ledger
 	newer     *catchup.NewerEpoch
-	// isIsolated makes ConfirmEpoch report that too few voters answered.
-	isIsolated bool
+	// isIsolated leaves the server without a certificate. Otherwise that is of the epoch of store, plus missingEpochCount.
+	isIsolated        bool
+	missingEpochCount uint64
+}
+
+func (c *fakeCatchup) FindProof(context.Context) (*certifier.Proof, uint64) {
+	if c.isIsolated {
+		return nil, 0
+	}
+	return &certifier.Proof{}, c.store.Current().Header.Epoch + c.missingEpochCount
 }
 
 func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }
 
 func (c *fakeCatchup) NewerEpoch() *catchup.NewerEpoch { return c.newer }
 
-func (c *fakeCatchup) IsUnchangedSince(context.Context, lease.Key, uint64) bool { return false }
-
-func (c *fakeCatchup) FindNewestEpoch(context.Context, catchup.Scope) (uint64, error) {
+func (c *fakeCatchup) FindNewestEpoch(context.Context) (uint64, error) {
 	if c.onRefresh != nil {
 		c.onRefresh()
 	}
 	return c.store.Current().Header.Epoch, c.err
 }
 
-func (c *fakeCatchup) ConfirmEpoch(ctx context.Context) (uint64, bool, error) {
-	epoch, err := c.FindNewestEpoch(ctx, catchup.ScopeQuorum)
-	return epoch, !c.isIsolated, err
-}
-
-func (c *fakeCatchup) ConfirmEpochWithoutLease(ctx context.Context) (uint64, bool, error) {
-	return c.ConfirmEpoch(ctx)
-}
-
-func (c *fakeCatchup) FindRecentEpoch(context.Context) (uint64, bool) {
-	return c.store.Current().Header.Epoch, !c.isIsolated
-}
-
 func newTestCatalog(t *testing.T) (*Ledger, *ledgertest.Ledger, *fakeCatchup) {
 	store, catchup := ledgertest.Open(t, membershiptest.New(1, 1)), &fakeCatchup{ready: make(chan struct{})}
 	close(catchup.ready)
 	catchup.store = store
-	return &Ledger{Ledger: store.Ledger, Catchup: catchup}, store, catchup
+	return &Ledger{Ledger: store.Ledger, Catchup: catchup, Freshness: catchup}, store, catchup
 }
 
 func byPath(path string, epoch uint64) gateway.Reference {
@@ -108,20 +101,6 @@ func TestResolutionsFollowEveryEpoch(t *testing.T) {
 	expect(byPath("d", deletedEpoch), none, gateway.ErrNotFound)
 }
 
-func TestServerThatIsBehindCatchesUpBeforeItAnswers(t *testing.T) {
-	catalog, store, catchup := newTestCatalog(t)
-	_, _ = catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch)) // It starts the heartbeat.
-	catchup.onRefresh = func() { store.Publish(map[string][]byte{"f": []byte("x")}) }
-	if _, err := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch)); err != nil {
-		t.Errorf("Resolve of a file in a newer epoch: %v", err)
-	}
-	catchup.ready = make(chan struct{})
-	_, resolveError := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch))
-	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, errNotReady) || !errors.Is(resolveError, errNotReady) {
-		t.Errorf("before Ready: Resolve = %v, RefreshEpoch = %v; expected errNotReady", resolveError, err)
-	}
-}
-
 func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
 	catalog, store, _ := newTestCatalog(t)
 	files := map[string][]byte{"d/sub/f": nil}
@@ -140,28 +119,6 @@ func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
 	})
 	if expected := (gateway.ListEntry{Name: "sub", IsDirectory: true}); err != nil || len(actual) != len(files) || actual[len(actual)-1] != expected {
 		t.Errorf("List = %d entries, %v; expected %d that end with %+v", len(actual), err, len(files), expected)
-	}
-}
-
-func TestServerThatKnowsThatItIsBehindIsUnavailable(t *testing.T) {
-	catalog, store, peers := newTestCatalog(t)
-	store.Publish(map[string][]byte{"f": []byte("x")})
-	expect := func(path string, refreshError, expected error) {
-		t.Helper()
-		peers.err = refreshError
-		if _, err := catalog.Resolve(t.Context(), byPath(path, gateway.LatestEpoch)); !errors.Is(err, expected) {
-			t.Errorf("Resolve(%q) after %v: error = %v, expected %v", path, refreshError, err, expected)
-		}
-	}
-	// A catalog without a heartbeat is in the state that follows a pause.
-	expect("f", catchup.ErrBehind, catchup.ErrBehind)
-	expect("f", catchup.ErrBehind, catchup.ErrBehind)
-	expect("f", nil, nil)
-	expect("new", nil, gateway.ErrNotFound)
-	expect("new", context.DeadlineExceeded, context.DeadlineExceeded)
-	expect("new", catchup.ErrBehind, catchup.ErrBehind)
-	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, catchup.ErrBehind) {
-		t.Errorf("RefreshEpoch: error = %v, expected ErrBehind", err)
 	}
 }
 
@@ -197,5 +154,42 @@ func TestFileKeepsTheConfirmationOfItsResolution(t *testing.T) {
 		if err != nil || file.IsUnconfirmed != catchup.isIsolated {
 			t.Errorf("isUnconfirmed=%t error=%v, expected %t", file.IsUnconfirmed, err, catchup.isIsolated)
 		}
+	}
+}
+
+func TestOnlyALookupOfAnUnknownEpochAsksPeers(t *testing.T) {
+	catalog, store, peers := newTestCatalog(t)
+	peers.onRefresh = func() { store.Publish(map[string][]byte{"f": []byte("x")}) }
+	for _, reference := range []gateway.Reference{byPath("f", gateway.LatestEpoch), byContent("x"), byPath("f", 0)} {
+		if _, err := catalog.Resolve(t.Context(), reference); !errors.Is(err, gateway.ErrNotFound) || store.Current().Header.Epoch != 0 {
+			t.Errorf("Resolve(%+v) = %v at epoch=%d, expected ErrNotFound without a poll", reference, err, store.Current().Header.Epoch)
+		}
+	}
+	if _, err := catalog.Resolve(t.Context(), byPath("f", 1)); err != nil {
+		t.Errorf("Resolve of a file in a newer epoch: %v", err)
+	}
+	peers.onRefresh, peers.err = nil, catchup.ErrBehind
+	if _, err := catalog.Resolve(t.Context(), byPath("f", 2)); !errors.Is(err, catchup.ErrBehind) {
+		t.Errorf("Resolve in an epoch that is being fetched: %v, expected ErrBehind", err)
+	}
+	peers.ready = make(chan struct{})
+	_, resolveError := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch))
+	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, errNotReady) || !errors.Is(resolveError, errNotReady) {
+		t.Errorf("before Ready: Resolve = %v, RefreshEpoch = %v; expected errNotReady", resolveError, err)
+	}
+}
+
+func TestServerBehindItsCertificateMarksFilesAndReportsNoMiss(t *testing.T) {
+	catalog, store, peers := newTestCatalog(t)
+	store.Publish(map[string][]byte{"f": []byte("x")})
+	peers.missingEpochCount = 1
+	if file, err := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch)); err != nil || !file.IsUnconfirmed {
+		t.Errorf("Resolve of a live file = %+v, %v; expected IsUnconfirmed", file, err)
+	}
+	if _, err := catalog.Resolve(t.Context(), byPath("new", gateway.LatestEpoch)); err == nil || gateway.IsMiss(err) {
+		t.Errorf("Resolve of an absent path = %v, expected an error that means unavailable", err)
+	}
+	if _, isConfirmed, err := catalog.ConfirmEpoch(t.Context()); err != nil || isConfirmed {
+		t.Errorf("ConfirmEpoch reports isConfirmed=%t, %v; expected false", isConfirmed, err)
 	}
 }

@@ -28,24 +28,23 @@ type resolution struct {
 	err   error
 }
 
-func (r resolution) isMiss() bool { return gateway.IsMiss(r.err) }
-
-// resolveNewest resolves reference in the newest known epoch, which the ledger may lack.
-func (l *Ledger) resolveNewest(ctx context.Context, reference gateway.Reference) resolution {
+// resolveNewest resolves reference in the newest known epoch, which the ledger may lack. A server
+// without a certificate may be cut off, so it does not delay a live file for a page that it has failed to fetch.
+func (l *Ledger) resolveNewest(ctx context.Context, reference gateway.Reference, hasProof bool) resolution {
 	newer := l.Catchup.NewerEpoch()
 	local := l.resolveStored(reference)
-	if newer == nil || newer.Epoch <= local.epoch {
+	switch {
+	case newer == nil || newer.Epoch <= local.epoch:
 		return local
+	case local.err == nil && !hasProof:
+		return l.resolveAhead(ctx, newer, newer.FailFastTree, reference, local)
+	default:
+		return l.resolveAhead(ctx, newer, newer.Tree, reference, local)
 	}
-	return l.resolveAhead(ctx, newer, reference, local)
 }
 
-// resolveAhead resolves reference in newer. local is the result from the ledger, in an earlier epoch.
-func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, reference gateway.Reference, local resolution) resolution {
-	tree := newer.Tree
-	if local.err == nil {
-		tree = newer.FailFastTree
-	}
+// resolveAhead resolves reference in tree, which is one of newer. local is the result from the ledger, in an earlier epoch.
+func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference gateway.Reference, local resolution) resolution {
 	result := resolution{epoch: newer.Epoch}
 	if reference.Kind == gateway.ByPath {
 		result.file, result.err = resolvePath(tree, newer.Epoch, reference.Path, reference.Epoch)
@@ -56,7 +55,6 @@ func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, re
 	case !errors.Is(result.err, catchup.ErrNoPage) && !errors.Is(result.err, catchup.ErrBehind):
 		return result
 	case local.err == nil && errors.Is(result.err, catchup.ErrNoPage) && l.Ledger.Current().Header.Epoch < newer.Epoch:
-		local.file.IsUnconfirmed = true
 		return local // The server has been cut off since it saw the certificate, and reads need no quorum.
 	}
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
@@ -69,8 +67,7 @@ func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, re
 
 // FindNewerEntry returns the version at record.Path as the newest certified epoch has it, if the ledger lacks that epoch.
 // The manifest is ordered by path, so it does not show whether another path still has a retired object.
-func (l *Ledger) FindNewerEntry(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool) {
-	l.Catchup.FindRecentEpoch(ctx)
+func (l *Ledger) FindNewerEntry(_ context.Context, record ledger.ObjectRecord) (manifest.Entry, bool) {
 	newer := l.Catchup.NewerEpoch()
 	if newer == nil {
 		return manifest.Entry{}, false

@@ -22,15 +22,14 @@ type purgeSearch struct {
 }
 
 // FindNewerPurges returns the objects that were purged after the epoch of state, and for which that purge is in effect in
-// the newest epoch, with the epoch of each purge. It returns none unless the voters have confirmed the newest epoch.
+// the newest epoch, with the epoch of each purge. It returns none unless that epoch is fresh.
 // The result is valid only while state is the ledger's, and must not be modified.
 func (l *Ledger) FindNewerPurges(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error) {
 	search := &l.purges
 	search.mutex.Lock()
 	defer search.mutex.Unlock()
-	_, isConfirmed, _ := l.Catchup.ConfirmEpochWithoutLease(ctx) // After an error, isConfirmed is false.
 	newer := l.Catchup.NewerEpoch()
-	if !isConfirmed || newer == nil {
+	if newer == nil {
 		return nil, nil
 	}
 	if search.state != state {
@@ -68,6 +67,12 @@ func (l *Ledger) FindNewerPurges(ctx context.Context, state *ledger.State) (map[
 		}
 	}
 	search.searchedEpoch, search.purgeEpochs = newer.Epoch, purgeEpochs
+	if len(purgeEpochs) == 0 {
+		return nil, nil // A request for a certificate would make every command wait.
+	}
+	if proof, freshEpoch := l.Freshness.FindProof(ctx); proof == nil || newer.Epoch < freshEpoch {
+		return nil, nil
+	}
 	return purgeEpochs, nil
 }
 

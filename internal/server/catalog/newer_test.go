@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -47,6 +48,21 @@ func (n *stalledNetwork) Call(ctx context.Context, peer signing.PublicKey, metho
 		n.pageCallCount.Add(1)
 	}
 	return n.Network.Call(ctx, peer, method, request)
+}
+
+// laggingFreshness has a certificate of the epoch of source unless the network is cut off, and then waits until that epoch is known.
+type laggingFreshness struct {
+	catchup *catchup.Service
+	source  *ledgertest.Ledger
+	network *stalledNetwork
+}
+
+func (f laggingFreshness) FindProof(ctx context.Context) (*certifier.Proof, uint64) {
+	if f.network.isCutOff.Load() {
+		return nil, 0
+	}
+	_, _ = f.catchup.FindNewestEpoch(ctx) // The catalog compares the epochs.
+	return &certifier.Proof{}, f.source.Current().Header.Epoch
 }
 
 type laggingServer struct {
@@ -95,7 +111,7 @@ func startLaggingServer(t *testing.T, emptyEpochCount int) laggingServer {
 	for _, service := range services {
 		<-service.Ready()
 	}
-	server := laggingServer{&Ledger{Ledger: local.Ledger, Catchup: services[0]}, source, network}
+	server := laggingServer{&Ledger{Ledger: local.Ledger, Catchup: services[0], Freshness: laggingFreshness{services[0], source, network}}, source, network}
 	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "old/0001", nil)
 
 	publishDirectory("new")
@@ -243,13 +259,13 @@ func TestUnprovenFileIsMarkedUntilAReconnectedServerFetchesItsPage(t *testing.T)
 	}
 	server.network.isCutOff.Store(true)
 	retired := byPath("old/0599", gateway.LatestEpoch)
-	if file, _, err := server.ResolveLocally(retired); err != nil || !file.IsUnconfirmed {
-		t.Errorf("ResolveLocally without peers = %+v, %v; expected IsUnconfirmed", file, err)
+	if file, err := server.Resolve(t.Context(), retired); err != nil || !file.IsUnconfirmed {
+		t.Errorf("Resolve without peers = %+v, %v; expected IsUnconfirmed", file, err)
 	}
 	server.network.isCutOff.Store(false)
 	server.waitForConfirmation(t)
-	if file, _, err := server.ResolveLocally(retired); !errors.Is(err, gateway.ErrRetired) {
-		t.Errorf("ResolveLocally after the reconnection = %+v, %v; expected ErrRetired", file, err)
+	if file, err := server.Resolve(t.Context(), retired); !errors.Is(err, gateway.ErrRetired) {
+		t.Errorf("Resolve after the reconnection = %+v, %v; expected ErrRetired", file, err)
 	}
 }
 
@@ -278,7 +294,7 @@ func TestLaggingServerFindsOnlyThePurgesThatAreInEffect(t *testing.T) {
 	archive := membershiptest.New(1, 1)
 	source, local := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
 	peers := &fakeCatchup{store: source}
-	catalog := &Ledger{Ledger: local.Ledger, Catchup: peers}
+	catalog := &Ledger{Ledger: local.Ledger, Catchup: peers, Freshness: peers}
 	publish := func(path, data string) { source.Publish(map[string][]byte{path: []byte(data)}) }
 	expectPurged := func(expected ...string) {
 		t.Helper()
@@ -332,7 +348,7 @@ func TestPurgeIsFoundWhileTheIndexIsAheadOfTheState(t *testing.T) {
 			addedEpochs := map[string]uint64{"first": state.Header.Epoch, secondPath: state.Header.Epoch + 1}
 			source.Purge(retiredPaths[0], addedEpochs[retiredPaths[0]])
 			peers := &fakeCatchup{store: source, newer: &catchup.NewerEpoch{Epoch: source.Current().Header.Epoch, Tree: source.Current().Tree}}
-			purges, err := (&Ledger{Ledger: local.Ledger, Catchup: peers}).FindNewerPurges(t.Context(), state)
+			purges, err := (&Ledger{Ledger: local.Ledger, Catchup: peers, Freshness: peers}).FindNewerPurges(t.Context(), state)
 			if expectedCount := len(retiredPaths) - 1; err != nil || len(purges) != expectedCount {
 				t.Errorf("secondPath=%q retiredPaths=%q: purges=%v error=%v, expected %d", secondPath, retiredPaths, purges, err, expectedCount)
 			}

@@ -67,7 +67,7 @@ type File struct {
 	AddedUnix int64
 	// IsRetired is set only in a listing of a past epoch, or among the versions of a path.
 	IsRetired bool
-	// IsUnconfirmed means that a newer epoch may exist, in which the file has not been looked up.
+	// IsUnconfirmed means that no freshness certificate covers the epoch of the lookup.
 	IsUnconfirmed bool
 }
 
@@ -96,14 +96,12 @@ type ListQuery struct {
 // Catalog is the verified manifest and the holder map. An error that wraps none
 // of this package's sentinels means that the answer is unavailable for now.
 type Catalog interface {
-	// Resolve reports a miss in the newest epoch only after the voters have confirmed that epoch.
+	// Resolve reports a miss in the newest epoch only if that epoch is fresh.
 	Resolve(ctx context.Context, reference Reference) (File, error)
-	// RefreshEpoch returns the newest epoch that can be found.
+	// RefreshEpoch asks other servers, and returns the newest epoch that they prove.
 	RefreshEpoch(ctx context.Context) (uint64, error)
-	// ConfirmEpoch is RefreshEpoch, and asks more servers. isConfirmed is false if they do not rule out a later epoch.
+	// ConfirmEpoch returns the epoch in which to answer now. isConfirmed is set if a freshness certificate covers it.
 	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
-	// IsRecentlyConfirmed reports whether the voters have confirmed the newest epoch in the last seconds. It rarely waits.
-	IsRecentlyConfirmed(ctx context.Context) bool
 	// List visits entries in byte order until visit returns an error. An unknown directory has none.
 	List(ctx context.Context, query ListQuery, visit func(ListEntry) error) error
 	// ScanVersions visits the versions of file.Path that were added after afterEpoch, oldest first
@@ -121,7 +119,7 @@ type Replica interface {
 	Catalog
 	// DescribeLink returns the region and link rate of this server.
 	DescribeLink() protocol.Link
-	// ResolveLocally is Resolve without the search for a newer epoch. It also
+	// ResolveLocally is Resolve without a freshness certificate. It also
 	// returns the epoch of its answer.
 	ResolveLocally(reference Reference) (File, uint64, error)
 }

@@ -96,6 +96,7 @@ func (c *fakeCatalog) ResolveLocally(reference Reference) (File, uint64, error) 
 
 func (c *fakeCatalog) Resolve(_ context.Context, reference Reference) (File, error) {
 	file, _, err := c.ResolveLocally(reference)
+	file.IsUnconfirmed = err == nil && c.isIsolated.Load()
 	return file, err
 }
 
@@ -104,8 +105,6 @@ func (c *fakeCatalog) RefreshEpoch(context.Context) (uint64, error) {
 	defer c.mutex.Unlock()
 	return uint64(len(c.epochs) - 1), nil
 }
-
-func (c *fakeCatalog) IsRecentlyConfirmed(context.Context) bool { return !c.isIsolated.Load() }
 
 func (c *fakeCatalog) ConfirmEpoch(ctx context.Context) (uint64, bool, error) {
 	if c.onConfirm != nil {

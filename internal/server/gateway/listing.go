@@ -24,26 +24,21 @@ const maxBufferedListing = 512 << 10
 const streamedListingBytes = 512 << 10
 
 // runListing calls list with epoch, or with the newest one for LatestEpoch. It reports ErrNotFound for
-// the newest epoch, or an unknown one, only if the voters have confirmed which epoch is the newest.
+// the newest epoch, or an unknown one, only if the catalog is fresh. Any listing shows later retirements, so it is otherwise marked.
 func (g *Gateway) runListing(r *request, epoch uint64, list func(epoch uint64, isConfirmed bool) error) error {
-	if epoch != LatestEpoch {
-		if g.replica == nil {
-			return list(epoch, true) // Such a Catalog looks for an unknown epoch itself.
-		}
-		knownEpoch, err := g.config.Catalog.RefreshEpoch(r.ctx)
-		if err != nil {
-			return err
-		}
-		if epoch <= knownEpoch {
-			return list(epoch, true)
-		}
+	if epoch != LatestEpoch && g.replica == nil {
+		return list(epoch, true) // Such a Catalog looks for an unknown epoch itself.
 	}
 	knownEpoch, isConfirmed, err := g.config.Catalog.ConfirmEpoch(r.ctx)
-	switch {
-	case err != nil:
+	if err == nil && epoch != LatestEpoch && epoch > knownEpoch {
+		knownEpoch, err = g.config.Catalog.RefreshEpoch(r.ctx) // Its command may not have waited.
+	}
+	if err != nil {
 		return err
+	}
+	r.addConfirmation(isConfirmed)
+	switch {
 	case epoch == LatestEpoch:
-		r.addConfirmation(isConfirmed)
 		err = list(knownEpoch, isConfirmed)
 	case epoch <= knownEpoch:
 		return list(epoch, true)

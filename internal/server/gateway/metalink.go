@@ -72,7 +72,7 @@ func (g *Gateway) serveMetalink(r *request, rawPath string) error {
 	if err != nil {
 		return err
 	}
-	r.addConfirmation(g.config.Catalog.IsRecentlyConfirmed(r.ctx) && !file.IsUnconfirmed)
+	r.addConfirmation(!file.IsUnconfirmed)
 	if err := g.checkBlocked(file); err != nil {
 		return err
 	}

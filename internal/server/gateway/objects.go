@@ -33,9 +33,6 @@ func (g *Gateway) checkObjectQuery(r *request, query *download.ObjectQuery) (fil
 	if g.replica == nil {
 		return file, errNotHeld
 	}
-	if query.Token.Text == "" {
-		r.addConfirmation(g.replica.IsRecentlyConfirmed(r.ctx))
-	}
 	var epoch uint64
 	if query.Path != "" {
 		file, epoch, err = g.replica.ResolveLocally(Reference{Path: query.Path, Epoch: LatestEpoch})
@@ -49,7 +46,6 @@ func (g *Gateway) checkObjectQuery(r *request, query *download.ObjectQuery) (fil
 		file, epoch, err = g.replica.ResolveLocally(Reference{Kind: ByBLAKE3, Hash: query.Object.ID})
 	}
 	r.addHeader(download.EpochHeader, strconv.FormatUint(epoch, 10))
-	r.addConfirmation(!file.IsUnconfirmed)
 	switch {
 	case errors.Is(err, ErrNotFound):
 		return File{Object: query.Object}, nil

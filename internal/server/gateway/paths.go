@@ -36,7 +36,7 @@ func (g *Gateway) serveReference(r *request, reference Reference) error {
 	if err != nil {
 		return err
 	}
-	r.addConfirmation(g.config.Catalog.IsRecentlyConfirmed(r.ctx) && !file.IsUnconfirmed)
+	r.addConfirmation(!file.IsUnconfirmed)
 	readError := g.serveFile(r, file, reference.Kind)
 	mayBeReplaced := reference.Kind == ByPath && reference.Epoch == LatestEpoch && errors.Is(readError, ErrRetired)
 	if !errors.Is(readError, download.ErrRetired) && !mayBeReplaced {

@@ -23,9 +23,6 @@ const (
 	maxRelayTries   = 8
 )
 
-// errRelayUnconfirmed lets a client recognize a relayed refusal of a confirmation, and read without one.
-var errRelayUnconfirmed = errors.New("every server that answers " + protocol.UnconfirmedText)
-
 // relay repeats the status routes of the first server that answers.
 type relay struct {
 	serverURLs []string
@@ -62,10 +59,6 @@ func (r *relay) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		if err == nil {
 			return
 		}
-		if errors.Is(err, errRelayUnconfirmed) {
-			failures[0] = errRelayUnconfirmed
-			continue
-		}
 		failures = append(failures, err)
 	}
 	writeRelayError(writer, http.StatusServiceUnavailable, errors.Join(failures...))
@@ -83,9 +76,6 @@ func (r *relay) forward(writer http.ResponseWriter, request *http.Request, body 
 	}
 	defer func() { _ = response.Body.Close() }()
 	answer, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxRelayedBytes))
-	if response.StatusCode == http.StatusServiceUnavailable && bytes.Contains(answer, []byte(protocol.UnconfirmedText)) {
-		return errRelayUnconfirmed
-	}
 	if err == nil && response.StatusCode >= http.StatusInternalServerError {
 		err = errors.New(response.Status)
 	} else if err == nil && isForeignResponse(request, response) {
@@ -100,9 +90,6 @@ func (r *relay) forward(writer http.ResponseWriter, request *http.Request, body 
 	}
 	if allowed := response.Header.Get("Allow"); allowed != "" {
 		writer.Header().Set("Allow", allowed)
-	}
-	if response.Header.Get(protocol.UnconfirmedHeader) != "" {
-		writer.Header().Set(protocol.UnconfirmedHeader, "1")
 	}
 	writer.Header().Set(RelayHeader, serverURL)
 	writeRelayResponse(writer, response.StatusCode, contentType, answer)

@@ -18,7 +18,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
@@ -218,9 +217,6 @@ func (s *Server) serveObject(writer http.ResponseWriter, request *http.Request) 
 	query, err := download.ParseObjectQuery(strings.TrimPrefix(request.URL.Path, download.ObjectsRoute), request.URL.RawQuery)
 	state := s.ledger.Current()
 	writer.Header().Set(download.EpochHeader, strconv.FormatUint(state.Header.Epoch, 10))
-	if s.IsIsolated.Load() {
-		writer.Header().Set(protocol.UnconfirmedHeader, "1")
-	}
 	entry, _, _ := state.Tree.Latest(query.Path)
 	record, isKnown, _ := s.ledger.LookupID(query.Object.ID)
 	stored, isStored := s.mesh.objects.Load(query.Object.ID)
@@ -257,33 +253,12 @@ func (peers) Attestations() []attestation.Verified { return nil }
 func (peers) ListAuditedPredecessors() []attestation.Signed { return nil }
 func (peers) Now() time.Time                                { return time.Now() }
 
-func (p peers) FindNewestEpoch(context.Context, catchup.Scope) (uint64, error) {
+func (p peers) FindNewestEpoch(context.Context) (uint64, error) {
 	if p.server.IsImporting.Load() {
 		return 0, catchup.ErrBehind
 	}
 	return 0, nil
 }
-
-func (p peers) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
-	epoch, err = p.FindNewestEpoch(ctx, catchup.ScopeQuorum)
-	return epoch, !p.server.IsIsolated.Load(), err
-}
-
-func (p peers) ConfirmEpochWithoutLease(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
-	return p.ConfirmEpoch(ctx)
-}
-
-func (p peers) FindRecentEpoch(context.Context) (epoch uint64, isConfirmed bool) {
-	return 0, !p.server.IsIsolated.Load()
-}
-
-func (p peers) WaitForRecentEpoch(ctx context.Context) (epoch uint64, isConfirmed bool) {
-	return p.FindRecentEpoch(ctx)
-}
-
-func (p peers) IsIsolated() bool { return p.server.IsIsolated.Load() }
-
-func (peers) IsUnchangedSince(context.Context, lease.Key, uint64) bool { return false }
 
 func (p peers) Ready() <-chan struct{} {
 	ready := make(chan struct{})
