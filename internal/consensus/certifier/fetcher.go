@@ -62,12 +62,15 @@ func (f *fetcher) fetchCertificate(ctx context.Context, request certificateReque
 	defer calls.Wait()
 	defer cancel()
 	method, upstreams := f.selectUpstreams(f.config.Ledger.Current())
-	results := make(chan result, len(upstreams))
+	results, delay := make(chan result, len(upstreams)), hedgeDelay
+	if request.hasNonce() {
+		delay += 2 * nonceBatchInterval // It waits in the batches of a relay and a collector.
+	}
 	for startedCount, finishedCount := 0, 0; finishedCount < len(upstreams); {
 		var hedgeTimer <-chan time.Time
 		if startedCount < len(upstreams) {
 			voter := upstreams[startedCount]
-			startedCount, hedgeTimer = startedCount+1, time.After(hedgeDelay)
+			startedCount, hedgeTimer = startedCount+1, time.After(delay)
 			calls.Go(func() {
 				proof, err := f.callUpstream(ctx, voter, method, request)
 				results <- result{voter, proof, err}

@@ -119,8 +119,10 @@ func TestStartingServerAnswersOnlyItsIdentity(t *testing.T) {
 
 func TestServerThatIsBehindDeniesNothing(t *testing.T) {
 	mesh := apitest.Start(t, 1)
+	mesh.Servers[0].CutOff()
+	mesh.Source.Advance()
 	mesh.Servers[0].IsImporting.Store(true)
-	smallQuery := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(signing.Encode(protocol.Query{Refresh: true, Paths: []string{"a"}}))
+	smallQuery := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(signing.Encode(protocol.Query{Fresh: true, Paths: []string{"a"}}))
 	for _, target := range []string{"/v1/epochs/1", "/v1/holders/" + (signing.Hash{1}).String(), smallQuery} {
 		if actual := sendRequest(mesh, http.MethodGet, target, nil); actual.Code != http.StatusServiceUnavailable {
 			t.Errorf("GET %s: status=%d, expected 503", target, actual.Code)
@@ -221,13 +223,15 @@ func TestIsolatedServerDeniesNothingAndMarksItsLookups(t *testing.T) {
 	formatQuery := func(query protocol.Query) string {
 		return protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(signing.Encode(query))
 	}
-	for _, target := range []string{"/v1/epochs/3", "/v1/holders/" + (signing.Hash{1}).String(), formatQuery(protocol.Query{Refresh: true, Paths: []string{"retired"}})} {
+	for _, target := range []string{"/v1/epochs/3", "/v1/holders/" + (signing.Hash{1}).String(), formatQuery(protocol.Query{WithWaits: true})} {
 		if actual := sendRequest(mesh, http.MethodGet, target, nil); actual.Code != http.StatusServiceUnavailable {
 			t.Errorf("GET %s: status=%d, expected 503", target, actual.Code)
 		}
 	}
-	actual := sendRequest(mesh, http.MethodGet, formatQuery(protocol.Query{Newest: true, Paths: []string{"live"}}), nil)
-	if actual.Code != http.StatusOK || actual.Header().Get(protocol.UnconfirmedHeader) == "" {
-		t.Errorf("lookup of a live path: status=%d header=%v, expected 200 with %s", actual.Code, actual.Header(), protocol.UnconfirmedHeader)
+	for _, path := range []string{"live", "retired"} {
+		actual := sendRequest(mesh, http.MethodGet, formatQuery(protocol.Query{Fresh: true, Paths: []string{path}}), nil)
+		if answer, err := protocol.ParseAnswer(actual.Body.Bytes()); err != nil || len(answer.Pages) == 0 || answer.Freshness != nil {
+			t.Errorf("lookup of path=%s: status=%d error=%v, expected pages without a freshness certificate", path, actual.Code, err)
+		}
 	}
 }

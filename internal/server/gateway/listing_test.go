@@ -120,7 +120,7 @@ func TestMetalinkHasPieceHashesAndOnlyVerifiedHolders(t *testing.T) {
 	}
 }
 
-func TestEveryListingOfTheNewestEpochConfirmsIt(t *testing.T) {
+func TestEveryListingChecksItsFreshness(t *testing.T) {
 	catalog := newFakeCatalog()
 	var confirmationCount atomic.Int32
 	catalog.onConfirm = func() {
@@ -133,8 +133,8 @@ func TestEveryListingOfTheNewestEpochConfirmsIt(t *testing.T) {
 	server.expectStatus("/files/new/", http.StatusOK)
 	server.expectStatus("/files/absent/", http.StatusNotFound)
 	server.expectStatus("/epochs/1/files/new/", http.StatusOK)
-	if actual := confirmationCount.Load(); actual != 3 {
-		t.Errorf("confirmationCount=%d, expected 3", actual)
+	if actual := confirmationCount.Load(); actual != 4 {
+		t.Errorf("confirmationCount=%d, expected 4", actual)
 	}
 }
 
@@ -160,7 +160,7 @@ func TestIsolatedServerMarksItsAnswersAndListsNoEmptyRoot(t *testing.T) {
 		catalog.isIsolated.Store(isIsolated)
 		for _, target := range []string{
 			"/files/data/", "/files/data/file", "/files?list-type=2", "/metalink/data/file", "/blake3/" + object.ID.String(),
-			"/v1/objects/" + object.ID.String() + "?size=1&offset=0&length=1",
+			"/epochs/1/files/data/",
 		} {
 			actual := server.fetch(http.MethodGet, target)
 			if isMarked := actual.header.Get(protocol.UnconfirmedHeader) != ""; actual.status != http.StatusOK || isMarked != isIsolated {

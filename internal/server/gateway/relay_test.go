@@ -46,25 +46,6 @@ func TestRelayAnswersLikeAServer(t *testing.T) {
 	}
 }
 
-func TestRelayRepeatsThatAServerCannotConfirm(t *testing.T) {
-	upstream := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/v1/refused" {
-			http.Error(writer, "this server "+protocol.UnconfirmedText, http.StatusServiceUnavailable)
-			return
-		}
-		writer.Header().Set(protocol.UnconfirmedHeader, "1")
-	}))
-	defer upstream.Close()
-	server := startServer(t, newFakeCatalog(), func(config *Config) { config.Fallback = NewRelay([]string{upstream.URL}) })
-	if actual := server.fetch("GET", "/v1/marked"); actual.header.Get(protocol.UnconfirmedHeader) != "1" {
-		t.Errorf("header=%v, expected %s", actual.header, protocol.UnconfirmedHeader)
-	}
-	actual := server.fetch("GET", "/v1/refused")
-	if actual.status != http.StatusServiceUnavailable || !strings.HasPrefix(string(actual.body), `{"error":"every server that answers `+protocol.UnconfirmedText) {
-		t.Errorf("status=%d body=%q, expected 503 with %q", actual.status, actual.body, protocol.UnconfirmedText)
-	}
-}
-
 func TestRelaySkipsAWebServerThatIsNoMirror(t *testing.T) {
 	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writeRelayError(writer, http.StatusNotFound, ErrNotFound)

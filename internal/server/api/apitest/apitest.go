@@ -53,6 +53,8 @@ type Mesh struct {
 	RepairStatus protocol.RepairReport
 	// Wait is that of every acknowledgement, and VoterClockOffset is added to every expiry. Both are a [time.Duration].
 	Wait, VoterClockOffset atomic.Int64
+	// CertifiedCheckpoint, if set, replaces the newest epoch in every freshness certificate.
+	CertifiedCheckpoint atomic.Pointer[certificate.Checkpoint]
 
 	snapshot atomic.Pointer[audit.Snapshot]
 	objects  sync.Map

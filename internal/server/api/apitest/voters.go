@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness/freshnesstest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -14,13 +15,20 @@ import (
 // voters is the [api.Freshness] of a server. It signs the newest epoch of the mesh for each call.
 type voters struct{ server *Server }
 
+func (v voters) selectCheckpoint() certificate.Checkpoint {
+	if certified := v.server.mesh.CertifiedCheckpoint.Load(); certified != nil {
+		return *certified
+	}
+	return v.server.mesh.Source.Current().Checkpoint()
+}
+
 func (v voters) FindProof(context.Context) (proof *certifier.Proof, epoch uint64) {
 	if v.server.IsIsolated.Load() {
 		return nil, 0
 	}
 	source := v.server.mesh.Source
 	expiry := time.Now().Add(freshness.Lifetime + time.Duration(v.server.mesh.VoterClockOffset.Load()))
-	signed := freshnesstest.CertifyUntil(source.Archive, source.Current().Checkpoint(), expiry)
+	signed := freshnesstest.CertifyUntil(source.Archive, v.selectCheckpoint(), expiry)
 	return certifier.NewProof(signed), signed.Header.Epoch
 }
 
@@ -29,7 +37,7 @@ func (v voters) ProveNonce(_ context.Context, nonce signing.Hash) *certifier.Pro
 		return nil
 	}
 	source := v.server.mesh.Source
-	return certifier.NewProof(freshnesstest.CertifyNonce(source.Archive, source.Current().Checkpoint(), nonce))
+	return certifier.NewProof(freshnesstest.CertifyNonce(source.Archive, v.selectCheckpoint(), nonce))
 }
 
 func (v voters) CollectWaits(context.Context) (*freshness.Waits, error) {
