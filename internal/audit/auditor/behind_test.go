@@ -148,39 +148,7 @@ func TestServersOfOneOperatorShareTheLimitOnForwardedSamples(t *testing.T) {
 	})
 }
 
-func TestServerAheadOfItsAuditorsIsUnverifiedOnlyIfTheVotersDenyItsEpoch(t *testing.T) {
-	const attestedEpoch = 1 << 40
-	for name, test := range map[string]struct {
-		newestEpoch uint64
-		isConfirmed bool
-		expected    audit.State
-	}{
-		"invented epoch":   {1, true, audit.Unverified},
-		"lagging auditors": {attestedEpoch, true, audit.Verified},
-		"no quorum":        {1, false, audit.Verified},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runMesh(t, 4, func(m *testMesh) {
-				for _, index := range m.listRunning(0) {
-					m.killServers(index)
-					m.startServer(index, func(s *testServer) {
-						s.service.config.ConfirmEpoch = func(context.Context) (uint64, bool, error) { return test.newestEpoch, test.isConfirmed, nil }
-					})
-				}
-				time.Sleep(2 * time.Minute)
-				m.servers[0].rewriteAttestation.Store(new(func(statement *attestation.Statement) { statement.Epoch = attestedEpoch }))
-				time.Sleep(3 * time.Minute)
-				m.checkThroughout(5*time.Minute, func() error {
-					return errors.Join(m.checkState(m.listRunning(0), test.expected, []int{0}), m.checkState(m.listRunning(0), audit.Verified, m.listRunning(0)))
-				})
-				m.servers[0].rewriteAttestation.Store(nil)
-				m.waitForState(2*time.Minute, audit.Verified, 0)
-			})
-		})
-	}
-}
-
-func TestServerMustProveItsEpochWhileTheVotersConfirmNone(t *testing.T) {
+func TestServerAheadOfItsAuditorsMustProveItsEpoch(t *testing.T) {
 	const attestedEpoch = 1 << 40
 	for provenEpoch, expected := range map[uint64]audit.State{1: audit.Unverified, attestedEpoch: audit.Verified} {
 		t.Run(fmt.Sprint(provenEpoch), func(t *testing.T) {
@@ -188,7 +156,6 @@ func TestServerMustProveItsEpochWhileTheVotersConfirmNone(t *testing.T) {
 				for _, index := range m.listRunning(0) {
 					m.killServers(index)
 					m.startServer(index, func(s *testServer) {
-						s.service.config.ConfirmEpoch = func(context.Context) (uint64, bool, error) { return 1, false, nil }
 						s.service.config.FetchProvenEpoch = func(context.Context, signing.PublicKey) uint64 { return provenEpoch }
 					})
 				}
@@ -198,6 +165,8 @@ func TestServerMustProveItsEpochWhileTheVotersConfirmNone(t *testing.T) {
 				m.checkThroughout(5*time.Minute, func() error {
 					return errors.Join(m.checkState(m.listRunning(0), expected, []int{0}), m.checkState(m.listRunning(0), audit.Verified, m.listRunning(0)))
 				})
+				m.servers[0].rewriteAttestation.Store(nil)
+				m.waitForState(2*time.Minute, audit.Verified, 0)
 			})
 		})
 	}

@@ -105,8 +105,6 @@ type Config struct {
 	FetchObject func(ctx context.Context, object content.Object) error
 	// FindNewerEntry returns the entry of record in a certified epoch that Ledger lacks. It may ask peers, and may be nil.
 	FindNewerEntry func(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool)
-	// ConfirmEpoch returns the newest certified epoch. isConfirmed is false if the voters do not rule out a later one. It may be nil.
-	ConfirmEpoch func(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
 	// FetchProvenEpoch returns the newest epoch whose certificate is known after a request to peer. It may be nil.
 	FetchProvenEpoch func(ctx context.Context, peer signing.PublicKey) uint64
 	// DataDirectory keeps the protocol violations across restarts. If it is empty, they stay in memory.

@@ -10,18 +10,11 @@ import (
 
 var errMinorityHeader = errors.New("it attests a header that is not certified")
 
-// findMaxEpoch returns the newest epoch that the target may attest. If that attests one which the ledger lacks, it asks
-// the voters. If they confirm none, the target must send the certificate, as an honest server can.
+// findMaxEpoch returns the newest epoch that the target may attest. If that attests one which the ledger lacks,
+// it must send the certificate, as an honest server can.
 func (e *auditRun) findMaxEpoch(ctx context.Context) uint64 {
 	if e.target.Statement.Epoch <= e.epoch {
 		return math.MaxUint64
-	}
-	if confirmEpoch := e.service.config.ConfirmEpoch; confirmEpoch != nil {
-		ctx, cancel := context.WithTimeout(ctx, e.timeout)
-		defer cancel()
-		if epoch, isConfirmed, err := confirmEpoch(ctx); isConfirmed && err == nil {
-			return epoch
-		}
 	}
 	if fetchProvenEpoch := e.service.config.FetchProvenEpoch; fetchProvenEpoch != nil {
 		ctx, cancel := context.WithTimeout(ctx, e.timeout)

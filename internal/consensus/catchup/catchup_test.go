@@ -153,10 +153,8 @@ func TestIsolatedServerIsReadyUnlessItIsEmpty(t *testing.T) {
 	if oldErr, soleErr := old.Refresh(t.Context()), sole.Refresh(t.Context()); !errors.Is(oldErr, ErrNoPeer) || soleErr != nil {
 		t.Errorf("Refresh = %v when isolated and %v as the sole voter, expected ErrNoPeer and nil", oldErr, soleErr)
 	}
-	for scope := range scopeCount {
-		if actual, err := old.FindNewestEpoch(t.Context(), scope); err != nil || actual != old.getEpoch() {
-			t.Errorf("FindNewestEpoch(scope=%d) = %d, %v when isolated, expected the local epoch=%d", scope, actual, err, old.getEpoch())
-		}
+	if actual, err := old.FindNewestEpoch(t.Context()); err != nil || actual != old.getEpoch() {
+		t.Errorf("FindNewestEpoch = %d, %v when isolated, expected the local epoch=%d", actual, err, old.getEpoch())
 	}
 }
 

@@ -84,7 +84,7 @@ func (s *Service) ComparePeer(ctx context.Context, peer signing.PublicKey) {
 func (s *Service) compareHistories(ctx context.Context, peer signing.PublicKey) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
-	answer, err := callPeer[status](ctx, s, peer, statusMethod, headerRequest)
+	answer, err := callPeer[status](ctx, s, peer, statusMethod, statusRequest{})
 	state := s.ledger.Current()
 	if err != nil {
 		return 0

@@ -315,7 +315,7 @@ func (s *Service) mayHaveSameHistory(ctx context.Context, peer signing.PublicKey
 	}
 	ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
 	defer cancel()
-	answer, err := callPeer[status](ctx, s, peer, statusMethod, headerRequest)
+	answer, err := callPeer[status](ctx, s, peer, statusMethod, statusRequest{})
 	return err == nil && !s.isOnOtherHistory(answer)
 }
 

@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"context"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -24,27 +23,6 @@ func (s server) runUntilReady(t *testing.T) bool {
 	case <-time.After(time.Hour):
 		return false
 	}
-}
-
-func TestKnownIssueVoterDeniesItsCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		certified, behind := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
-		publishFiles(certified, "saved", 1)
-		// Operators 1 to 3 certified epoch 1. Operator 1 answers from epoch 0, and the other two are slow.
-		mesh := newMesh(t)
-		close(joinServer(t, mesh, 1, behind, nil).ready)
-		for operator := 2; operator < 4; operator++ {
-			close(joinServer(t, mesh, operator, certified, func(ctx context.Context, _ string, _ []byte) ([]byte, error) {
-				<-ctx.Done()
-				return nil, ctx.Err()
-			}).ready)
-		}
-		epoch, isConfirmed, err := joinServer(t, mesh, 0, behind, nil).startWithoutInitialPoll(t).ConfirmEpoch(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		knownissue.ExpectFailure(t, !isConfirmed || epoch == 1, "isConfirmed=%t for epoch=%d, although epoch 1 is certified", isConfirmed, epoch)
-	})
 }
 
 func TestKnownIssueMovedFounderFindsNoPeer(t *testing.T) {

@@ -3,12 +3,9 @@ package catchup
 import (
 	"context"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -33,26 +30,12 @@ const maxRequestBytes = 16 << 10
 
 type status struct {
 	Epoch uint64 `cbor:"1,keyasint"`
-	// IsReady is false while the server is itself catching up after a start, or is a voter that has yet to learn what it signed.
-	IsReady bool `cbor:"2,keyasint,omitempty"`
-	// HasProposal means that the server may have signed a commit for the next epoch.
-	HasProposal bool `cbor:"3,keyasint,omitempty"`
-	// Lease is present only in the answer to leaseRequest.
-	Lease *lease.Grant `cbor:"8,keyasint,omitempty"`
-	// HeaderHash is that of Epoch. It is present only in the answer to headerRequest.
+	// IsReady is false while the server is itself catching up after a start.
+	IsReady    bool          `cbor:"2,keyasint,omitempty"`
 	HeaderHash *signing.Hash `cbor:"9,keyasint,omitempty"`
-
-	// latency is the time that the call took. It is not transmitted.
-	latency time.Duration
 }
 
-// statusRequest is empty, leaseRequest or headerRequest.
-type statusRequest []bool
-
-var (
-	leaseRequest  = statusRequest{true}
-	headerRequest = statusRequest{false, true}
-)
+type statusRequest struct{}
 
 // epochResponse is sent with a raw Set, which saves the server from decoding it.
 type epochResponse[Set changeset.Set | cbor.RawMessage] struct {
@@ -82,7 +65,7 @@ type snapshotResponse struct {
 }
 
 func (s *Service) registerHandlers() {
-	registerHandler(s.network, statusMethod, transport.PriorityHigh, func(request statusRequest) (status, error) { return s.answerStatus(request), nil })
+	registerHandler(s.network, statusMethod, transport.PriorityHigh, func(statusRequest) (status, error) { return s.getStatus(), nil })
 	registerHandler(s.network, epochMethod, transport.PriorityBulk, s.serveEpoch)
 	registerHandler(s.network, snapshotMethod, transport.PriorityBulk, s.serveSnapshot)
 	registerHandler(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
@@ -121,26 +104,8 @@ func callPeer[Response any](ctx context.Context, s *Service, peer signing.Public
 }
 
 func (s *Service) getStatus() status {
-	// This precedes the reads of the epoch and the lock, which the voter updates first.
-	hasUnknownVotes, voters := s.ledger.HasUnknownVotes(), s.ledger.Current().Voters
-	isRecovering := slices.Contains(voters, s.self) && hasUnknownVotes
-	epoch := s.getEpoch()
-	// Since that read, the voter may have committed an epoch that a peer had already certified, and locked the next.
-	hasLock := s.ledger.HasLock(epoch+1) || (len(voters) > 1 && s.ledger.GetLockedHeader().Epoch > epoch)
-	return status{Epoch: epoch, IsReady: s.isReady() && !isRecovering, HasProposal: hasLock}
-}
-
-func (s *Service) answerStatus(request statusRequest) status {
-	answer := s.getStatus()
-	if answer.IsReady && slices.Equal(request, leaseRequest) {
-		answer.Lease = s.ledger.Leases().IssueGrant(time.Now(), answer.Epoch)
-	}
-	if slices.Equal(request, headerRequest) {
-		if stored, err := s.ledger.Certificate(answer.Epoch); err == nil {
-			answer.HeaderHash = new(stored.Header.Hash())
-		}
-	}
-	return answer
+	state := s.ledger.Current()
+	return status{Epoch: state.Header.Epoch, IsReady: s.isReady(), HeaderHash: &state.HeaderHash}
 }
 
 func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessage], err error) {

@@ -41,8 +41,7 @@ const (
 type NewerEpoch struct {
 	Epoch uint64
 	Tree  manifest.Tree
-	// FailFastTree is Tree, except that it asks no peer while the last search for a page has failed,
-	// and the voters have not answered since.
+	// FailFastTree is Tree, except that it asks no peer while the last search for a page has failed.
 	FailFastTree manifest.Tree
 	// Locate asks a few peers for a live path of digest, until isValid accepts one.
 	Locate func(ctx context.Context, digest protocol.Digest, isValid func(path string) bool)
@@ -116,15 +115,14 @@ type remoteManifest struct {
 	// peer is the last one that answered, and is asked first.
 	peer    atomic.Pointer[signing.PublicKey]
 	fetches singleflight.Group
-	// failedAt is nil unless the last search for a page failed.
-	failedAt atomic.Pointer[time.Time]
+	// hasFailed is set if the last search for a page failed.
+	hasFailed atomic.Bool
 }
 
 type failFastSource struct{ *remoteManifest }
 
 func (f failFastSource) Page(hash signing.Hash) (*manifest.Page, error) {
-	failedAt, poll := f.failedAt.Load(), f.service.refreshers[ScopeQuorum].finished.Load()
-	if failedAt == nil || (poll != nil && poll.hasVoters && poll.requestedAt.After(*failedAt)) {
+	if !f.hasFailed.Load() {
 		return f.remoteManifest.Page(hash)
 	}
 	page, err := f.findStoredPage(hash)
@@ -158,11 +156,7 @@ func (m *remoteManifest) Page(hash signing.Hash) (*manifest.Page, error) {
 			return err == nil
 		})
 		page, err := m.findStoredPage(hash)
-		if err == nil {
-			m.failedAt.Store(nil)
-		} else {
-			m.failedAt.Store(new(time.Now()))
-		}
+		m.hasFailed.Store(err != nil)
 		if errors.Is(err, manifest.ErrMissingPage) {
 			err = fmt.Errorf("page %s of epoch=%d: %w", hash, m.epoch, ErrNoPage)
 		}

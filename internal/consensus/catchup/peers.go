@@ -94,18 +94,9 @@ func (t *peerTable) isBackedOff(operator int) bool {
 // come first, since they learn of an epoch first; operators that failed recently come last.
 func (s *Service) pickPeers(limit int) []signing.PublicKey {
 	members := s.ledger.Current().Members
-	return s.pickMatchingPeers(members, drawOperatorOrder(members), limit, s.network.IsReachable)
-}
-
-func drawOperatorOrder(members *membership.Membership) []int {
-	return rand.Perm(len(members.Operators))
-}
-
-// pickMatchingPeers is pickPeers with a given order of operator indexes, and isMatch as the condition on a server.
-func (s *Service) pickMatchingPeers(members *membership.Membership, order []int, limit int, isMatch func(signing.PublicKey) bool) []signing.PublicKey {
-	isUsable := func(key signing.PublicKey) bool { return key != s.self && isMatch(key) }
+	isUsable := func(key signing.PublicKey) bool { return key != s.self && s.network.IsReachable(key) }
 	var voters, others, backedOff []signing.PublicKey
-	for _, operatorIndex := range order {
+	for _, operatorIndex := range rand.Perm(len(members.Operators)) {
 		operator := members.Operators[operatorIndex]
 		peer, group := operator.Voter, &voters
 		if !operator.HasVoter() || !isUsable(peer) {

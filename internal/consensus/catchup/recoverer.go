@@ -126,7 +126,7 @@ func (r Recoverer) pollServers(ctx context.Context, state *ledger.State, known t
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 			defer cancel()
-			if answer, err := callPeer[status](ctx, s, server.Key, statusMethod, headerRequest); err == nil && answer.HeaderHash != nil {
+			if answer, err := callPeer[status](ctx, s, server.Key, statusMethod, statusRequest{}); err == nil && answer.HeaderHash != nil {
 				answers[index] = &answer
 			}
 			return nil

@@ -77,9 +77,7 @@ type Service struct {
 	// verificationCount is the number of answers whose certificates are being verified.
 	verificationCount atomic.Int32
 
-	refreshers [scopeCount]*refresher
-	isolation  isolationTimer
-	leases     leaseHolder
+	refreshes refreshQueue
 
 	newer newerEpochTracker
 	// lookups and locationLimiter bound the peer calls for reads of a [NewerEpoch].
@@ -121,10 +119,7 @@ func New(config Config) (*Service, error) {
 	if s.addresses == nil {
 		s.addresses = emptyAddressBook{}
 	}
-	for scope := range scopeCount {
-		s.refreshers[scope] = &refresher{scope: scope, requested: make(chan struct{}, 1), minInterval: minRefreshInterval, latencies: map[string]time.Duration{}}
-	}
-	s.leases.missLimiter = rate.NewLimiter(rate.Every(missInterval), missBurstCount)
+	s.refreshes.requested = make(chan struct{}, 1)
 	s.registerHandlers()
 	return s, nil
 }

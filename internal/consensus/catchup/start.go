@@ -31,7 +31,7 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) boo
 			candidates = append(candidates, slices.DeleteFunc(s.introduceAnchorPeers(), isPicked)...)
 			rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 		}
-		answers := s.pollUntil(ctx, headerRequest, candidates, startPeerCount, func([]peerStatus) bool { return true }, nil)
+		answers := s.poll(ctx, candidates, startPeerCount)
 		for _, answer := range answers {
 			claimedEpoch = max(claimedEpoch, answer.Epoch)
 			if answer.IsReady {

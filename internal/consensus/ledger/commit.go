@@ -80,7 +80,6 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		return err
 	}
 	l.pages.add(result.NewPages...)
-	l.leases.RecordCommit(header, result.Entries)
 	l.finishUpdate(update, next, ancestors, result.Members, changes.isComplete() && areAllLive(changes.entries))
 	return nil
 }

@@ -20,7 +20,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -133,7 +132,6 @@ type Ledger struct {
 	proposals   proposalCache
 	restorable  restorableIndex
 	spills      spillGuard
-	leases      *lease.Grantor
 
 	recentCertificateCount uint64
 	changeCertificateCount int
@@ -193,7 +191,6 @@ func OpenReadOnly(directory string, genesis membership.Genesis, options Options)
 func loadLedger(db *database, genesis membership.Genesis, options Options) (*Ledger, error) {
 	l := &Ledger{genesis: genesis, archiveID: genesis.ArchiveID(), options: options, database: db, pages: newPageCache(db, options.CacheBytes/2)}
 	l.maxIncrementalEntryCount, l.recentCertificateCount = defaultMaxIncrementalEntryCount, RecentCertificateCount
-	l.leases = lease.NewGrantor(time.Now(), genesis.Policy.RoundTimeout)
 	l.changeCertificateCount = ChangeCertificateCount
 	if err := l.loadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", db.directory, err), db.close())

@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/lease"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -21,10 +19,6 @@ const maxCachedProposalCount = 2
 type proposalCache struct {
 	mutex   sync.Mutex
 	results []*changeset.Result
-	// lockedHeader is the header of the last lock of this server's voter, or nil.
-	lockedHeader atomic.Pointer[certificate.Header]
-	// hasUnknownVotes is the result of [Ledger.HasUnknownVotes].
-	hasUnknownVotes atomic.Bool
 }
 
 func (c *proposalCache) add(result *changeset.Result) {
@@ -81,7 +75,7 @@ func (l *Ledger) BuildProposal(pending []changeset.Change, now time.Time) (Propo
 	if err != nil {
 		return Proposal{}, fmt.Errorf("build a proposal for epoch=%d: %w", state.Header.Epoch+1, l.checkMissingPage(state, err))
 	}
-	l.recordProposal(result)
+	l.proposals.add(result)
 	return Proposal{result.Header, result.Set, rejections}, nil
 }
 
@@ -99,34 +93,6 @@ func (l *Ledger) CheckProposal(header certificate.Header, set changeset.Set) err
 	if err != nil {
 		return fmt.Errorf("check the proposal for epoch=%d: %w", header.Epoch, l.checkMissingPage(state, err))
 	}
-	l.recordProposal(result)
+	l.proposals.add(result)
 	return nil
 }
-
-// RecordLock is called before the voter sends a commit for header, and when it loads a saved lock.
-func (l *Ledger) RecordLock(header certificate.Header) { l.proposals.lockedHeader.Store(&header) }
-
-// GetLockedHeader returns the last argument of [Ledger.RecordLock], or the zero header.
-func (l *Ledger) GetLockedHeader() certificate.Header {
-	if header := l.proposals.lockedHeader.Load(); header != nil {
-		return *header
-	}
-	return certificate.Header{}
-}
-
-// HasLock reports whether the voter may have signed a commit for epoch. Another server may then hold its certificate.
-func (l *Ledger) HasLock(epoch uint64) bool { return l.GetLockedHeader().Epoch == epoch }
-
-// SetUnknownVotes sets the result of [Ledger.HasUnknownVotes].
-func (l *Ledger) SetUnknownVotes(isUnknown bool) { l.proposals.hasUnknownVotes.Store(isUnknown) }
-
-// HasUnknownVotes reports whether an earlier process may have signed commits that neither the ledger nor [Ledger.HasLock] shows.
-func (l *Ledger) HasUnknownVotes() bool { return l.proposals.hasUnknownVotes.Load() }
-
-func (l *Ledger) recordProposal(result *changeset.Result) {
-	l.leases.RecordProposal(result.Header, result.Entries)
-	l.proposals.add(result)
-}
-
-// Leases returns the grantor to which the ledger reports every proposal and commit.
-func (l *Ledger) Leases() *lease.Grantor { return l.leases }

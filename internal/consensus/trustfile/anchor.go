@@ -35,6 +35,14 @@ type Anchor struct {
 	MinVotingEpoch uint64
 }
 
+// CheckVoting returns an error if the server must sign nothing while the voters decide epoch.
+func (a Anchor) CheckVoting(epoch uint64) error {
+	if epoch < a.MinVotingEpoch {
+		return fmt.Errorf("this server has signed a recovery record, and votes again from epoch=%d, once that record has all its signatures", a.MinVotingEpoch)
+	}
+	return nil
+}
+
 type anchorDocument struct {
 	Format         string                       `json:"format"`
 	ArchiveID      signing.Hash                 `json:"archive_id"`

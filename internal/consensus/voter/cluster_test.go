@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
@@ -37,6 +38,7 @@ type server struct {
 	*Service
 	ledger     *ledger.Ledger
 	follower   *catchup.Service
+	certifier  *certifier.Service
 	fileSystem vfs.FS
 	anchor     *anchor.Store
 	stop       func()
@@ -87,11 +89,14 @@ func (c *cluster) start(serverIndex int) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	s.follower = follower
+	s.follower, s.certifier = follower, certifier.New(certifier.Config{
+		Key: c.archive.ServerKeys[serverIndex], Ledger: s.ledger, Network: network, NotifyEpoch: follower.Notify, CheckHalted: follower.CheckHalted,
+		ReadClock: func() (earliest, latest time.Time) { return time.Now(), time.Now() },
+	})
 	config := Config{
 		DataDirectory: "/data", FileSystem: s.fileSystem, ArchiveID: c.archive.ID, Key: c.archive.ServerKeys[serverIndex],
 		Incarnation: signing.NewIncarnation(), Policy: c.archive.Genesis.Policy, Ledger: s.ledger, Network: network,
-		NotifyEpoch: follower.Notify, Refresh: follower.Refresh, Anchor: s.anchor,
+		NotifyEpoch: follower.Notify, Refresh: follower.Refresh, Anchor: s.anchor, Observer: s.certifier.Signer,
 	}
 	if c.configure != nil {
 		c.configure(serverIndex, &config)
@@ -102,7 +107,7 @@ func (c *cluster) start(serverIndex int) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	for _, run := range []func(context.Context) error{s.Run, follower.Run} {
+	for _, run := range []func(context.Context) error{s.Run, follower.Run, s.certifier.Run} {
 		running.Go(func() { _ = run(ctx) })
 	}
 	s.stop = sync.OnceFunc(func() {

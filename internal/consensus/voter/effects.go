@@ -71,15 +71,13 @@ func (s *Service) reportRestart(isSaved bool) {
 	}
 	if status.RestartEpoch != s.restartEpoch && (isSaved || status.RestartEpoch == 0) {
 		s.restartEpoch = status.RestartEpoch
-		s.config.Ledger.SetUnknownVotes(s.restartEpoch == 0)
 		s.config.Observer.OnRestart(s.restartEpoch)
 	}
 }
 
-// recordLock reports the lock of a saved state to the ledger, whose readers must not rule out its epoch.
+// recordLock reports the lock of a saved state to the observer.
 func (s *Service) recordLock(state epoch.State) {
 	if state.Lock != nil {
-		s.config.Ledger.RecordLock(state.Lock.Header)
 		s.config.Observer.OnLock(state.Lock.Header)
 	}
 }

@@ -1,14 +1,19 @@
 package voter
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
 
 // copyServer returns a backup of the data directory of a server, which it stops and starts.
@@ -43,18 +48,29 @@ func runWithReplacedData(t *testing.T, anchorEpoch uint64, selectData func(c *cl
 		c.servers[2].anchor = anchor.NewInMemory(trustfile.Anchor{Checkpoint: certificate.Checkpoint{Header: certificate.Header{Epoch: anchorEpoch}}})
 		c.start(2)
 		c.start(3)
+		c.signEverything(1) // With it, the other two could certify an old epoch.
 		time.Sleep(time.Minute)
 		check(c)
 	})
 }
 
-// findConfirmedEpoch returns 0 if the server confirms no epoch.
+// findConfirmedEpoch returns the epoch of the server's freshness certificate, or 0 if it has none.
 func (c *cluster) findConfirmedEpoch(serverIndex int) uint64 {
-	confirmedEpoch, isConfirmed, err := c.servers[serverIndex].follower.ConfirmEpoch(c.t.Context())
-	if err != nil || !isConfirmed {
-		return 0
+	_, epoch := c.servers[serverIndex].certifier.FindProof(c.t.Context())
+	return epoch
+}
+
+// signEverything makes a server, which may be stopped, sign every freshness statement.
+func (c *cluster) signEverything(serverIndex int) {
+	type signRequest struct {
+		Epoch     uint64              `cbor:"1,keyasint"`
+		Statement freshness.Statement `cbor:"2,keyasint"`
 	}
-	return confirmedEpoch
+	key := c.archive.ServerKeys[serverIndex]
+	c.mesh.Join(key.Public()).Handle(certifier.MethodSign, transport.Options{}, func(_ context.Context, _ signing.PublicKey, encoded []byte) ([]byte, error) {
+		request, err := signing.Decode[signRequest](encoded)
+		return signing.Encode(map[int]signing.Signature{1: signing.Sign(key, c.archive.ID, request.Statement).Signature}), err
+	})
 }
 
 func selectBackup(_ *cluster, backup *server) *server { return backup }
@@ -75,7 +91,6 @@ func TestVoterThatLostItsVotesConfirmsOnlyAfterAQuorumAnswered(t *testing.T) {
 				c.start(0)
 				c.saveFile(0, time.Minute)
 				time.Sleep(10 * time.Second)
-				c.servers[0].stop()
 				if actual, expected := c.findConfirmedEpoch(3), c.servers[0].ledger.Current().Header.Epoch; actual != expected {
 					c.t.Errorf("confirmedEpoch=%d after a quorum answered, expected %d", actual, expected)
 				}
@@ -95,7 +110,6 @@ func TestLostVotesStayUnknownAcrossStartsUntilAQuorumAnswered(t *testing.T) {
 		c.saveFile(0, time.Minute)
 		time.Sleep(10 * time.Second)
 		restartVoter()
-		c.servers[0].stop()
 		if actual, expected := c.findConfirmedEpoch(3), c.servers[0].ledger.Current().Header.Epoch; actual != expected {
 			c.t.Errorf("confirmedEpoch=%d after a further start that a quorum answered, expected %d", actual, expected)
 		}

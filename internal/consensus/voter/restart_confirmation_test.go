@@ -3,26 +3,28 @@ package voter
 import (
 	"testing"
 	"time"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
-func TestKnownIssueRestartedVoterConfirmsNothingWithoutAQuorum(t *testing.T) {
-	runWithReplacedData(t, 2, func(c *cluster, _ *server) *server { return c.servers[2] }, func(c *cluster) {
-		for _, index := range []int{2, 3} {
-			actual := c.findConfirmedEpoch(index)
-			knownissue.ExpectFailure(c.t, actual == 3, "server %d: confirmedEpoch=%d beside an intact voter of epoch 3", index, actual)
+// One of three voters suffices for a certificate, but only after a Restart, which needs all three.
+func TestRestartedVoterConfirmsNothingWithoutAQuorum(t *testing.T) {
+	runCluster(t, 3, 3, nil, func(c *cluster) {
+		expectConfirmed := func(situation string, isExpected bool) {
+			c.t.Helper()
+			time.Sleep(30 * time.Second)
+			if epoch := c.findConfirmedEpoch(2); (epoch != 0) != isExpected {
+				c.t.Errorf("%s: confirmedEpoch=%d, expected a certificate: %t", situation, epoch, isExpected)
+			}
 		}
-	})
-	runWithReplacedData(t, 2, selectBackup, func(c *cluster) {
-		c.start(0)
 		c.saveFile(0, time.Minute)
-		time.Sleep(10 * time.Second)
+		time.Sleep(time.Second)
 		c.servers[0].stop()
+		c.servers[1].stop()
+		expectConfirmed("without the other voters", true)
 		c.servers[2].stop()
 		c.start(2)
-		time.Sleep(time.Minute)
-		actual, expected := c.findConfirmedEpoch(3), c.servers[0].ledger.Current().Header.Epoch
-		knownissue.ExpectFailure(c.t, actual == expected, "confirmedEpoch=%d after a restart of a voter that had recovered epoch %d", actual, expected)
+		expectConfirmed("after a restart", false)
+		c.start(0)
+		c.start(1)
+		expectConfirmed("after the quorum's return", true)
 	})
 }

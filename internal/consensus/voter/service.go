@@ -5,6 +5,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,10 +158,7 @@ func (c Config) withDefaults() Config {
 
 // checkVoting returns an error if the server must sign nothing in epoch.
 func (c Config) checkVoting(epoch uint64) error {
-	if minEpoch := c.Anchor.Get().MinVotingEpoch; epoch < minEpoch {
-		return fmt.Errorf("this server has signed a recovery record, and votes again from epoch=%d, once that record has all its signatures", minEpoch)
-	}
-	return c.CheckHistory()
+	return cmp.Or(c.Anchor.Get().CheckVoting(epoch), c.CheckHistory())
 }
 
 // Service is a server's voter. Its methods are safe for concurrent use.
@@ -237,7 +235,6 @@ func New(config Config) (*Service, error) {
 	}
 	s.store = store
 	s.recordLock(loaded)
-	config.Ledger.SetUnknownVotes(true)
 	s.machine = epoch.New(epoch.Config{
 		Key: s.key, Incarnation: config.Incarnation, Application: s.application, RequiredEpoch: config.Anchor.RequiredEpoch(), Anchor: config.Anchor.Get().Voting,
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},

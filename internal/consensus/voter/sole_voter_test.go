@@ -10,12 +10,13 @@ import (
 func TestSoleVoterReportsNoEpochBeforeItsCommit(t *testing.T) {
 	runCluster(t, 1, 2, nil, func(c *cluster) {
 		c.saveFile(0, noTimeout)
+		anchor := c.servers[0].anchor
 		source := c.servers[0].ledger
 		var messageCount, earlyCount atomic.Int32
 		c.mesh.SetFilter(func(from, to signing.PublicKey, method string) bool {
 			if from == c.getKey(0) && to != from && method == MethodMessage {
 				messageCount.Add(1)
-				if source.GetLockedHeader().Epoch > source.Current().Header.Epoch {
+				if anchor.Get().Voting.LockEpoch > source.Current().Header.Epoch {
 					earlyCount.Add(1)
 				}
 			}

@@ -264,4 +264,3 @@ func readBody(request *http.Request, maxBytes int64) ([]byte, error) {
 	}
 	return body, nil
 }
-

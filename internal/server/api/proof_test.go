@@ -75,8 +75,10 @@ func TestAnswerWithoutCommitsNeedsAQuorumsCertificateOfADescendant(t *testing.T)
 		"no certificate": func(answer *protocol.Answer, _ *certificate.Checkpoint) { answer.Freshness = nil },
 		"no chain":       func(answer *protocol.Answer, _ *certificate.Checkpoint) { answer.Chain = nil },
 		"no ancestry":    func(answer *protocol.Answer, _ *certificate.Checkpoint) { answer.Chain.Ancestry = nil },
-		"other root":     func(answer *protocol.Answer, _ *certificate.Checkpoint) { answer.Chain.Latest.Header.ManifestRoot[0] ^= 1 },
-		"other history":  func(_ *protocol.Answer, known *certificate.Checkpoint) { *known = fork.Current().Checkpoint() },
+		"other root": func(answer *protocol.Answer, _ *certificate.Checkpoint) {
+			answer.Chain.Latest.Header.ManifestRoot[0] ^= 1
+		},
+		"other history": func(_ *protocol.Answer, known *certificate.Checkpoint) { *known = fork.Current().Checkpoint() },
 		"earlier certificate": func(answer *protocol.Answer, _ *certificate.Checkpoint) {
 			answer.Freshness = signing.Encode(freshnesstest.CertifyUntil(archive, base, expiry))
 		},

@@ -48,8 +48,8 @@ type Directory interface {
 
 // Ledger is the gateway.Replica of a server. All exported fields are required.
 type Ledger struct {
-	Ledger  *ledger.Ledger
-	Catchup Catchup
+	Ledger    *ledger.Ledger
+	Catchup   Catchup
 	Freshness Freshness
 	Directory
 

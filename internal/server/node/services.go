@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -133,7 +134,10 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	s.Gossip.OnEpoch(s.Catchup.Notify)
 	s.Certifier = certifier.New(certifier.Config{
 		Key: n.key, Ledger: s.Ledger, Network: s.Network, ReadClock: s.Gossip.VoterClock.ReadBounds,
-		NotifyEpoch: s.Catchup.Notify, CheckHalted: s.Catchup.CheckHalted, Metrics: s.metrics,
+		NotifyEpoch: s.Catchup.Notify, Metrics: s.metrics,
+		CheckHalted: func() error {
+			return cmp.Or(s.Catchup.CheckHalted(), n.anchor.Get().CheckVoting(s.Ledger.Current().Header.Epoch+1))
+		},
 	})
 	return nil
 }
@@ -181,10 +185,10 @@ func (n *node) buildStorage(s *Services) (err error) {
 			remainingBytes, isCapped := s.bandwidth.GetMonthlyBudget()
 			return attestation.Budget{IsCapped: isCapped, RemainingBytes: uint64(max(0, remainingBytes))}
 		},
-		IsLedgerFull: s.Ledger.IsDiskFull,
-		ConfirmEpoch: s.Catchup.ConfirmEpochWithoutLease, FetchProvenEpoch: s.Catchup.FetchProvenEpoch,
-		FetchObject:   func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
-		DataDirectory: n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
+		IsLedgerFull:     s.Ledger.IsDiskFull,
+		FetchProvenEpoch: s.Catchup.FetchProvenEpoch,
+		FetchObject:      func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
+		DataDirectory:    n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -267,7 +271,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	if err != nil {
 		return err
 	}
-	s.catalog = &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Directory: apiHandler}
+	s.catalog = &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Freshness: s.Certifier, Directory: apiHandler}
 	s.bandwidth = bandwidth.New(bandwidth.Config{
 		BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
 		LinkMbit: func() int { return findLinkMbit(s.Ledger.Current().Members, n.key.Public()) }, ProbeDelay: s.transport.ProbeDelay,
