@@ -1,5 +1,6 @@
 // The structures of docs/design/formats/{signing,membership,certificate,attestation,evidence}.md.
-import { boolean, bytes, int64, list, optional, structure, text, tuple, uint32, uint64, uint8 } from "./schema.js";
+import { check } from "./check.js";
+import { atKey, boolean, bytes, int64, list, optional, structure, text, tuple, uint32, uint64, uint8 } from "./schema.js";
 import { nonEmptyShardSet, shardSet } from "./shards.js";
 
 const hash = bytes(32);
@@ -8,13 +9,25 @@ const incarnation = bytes(16);
 const signature = bytes(64);
 const flag = optional(boolean);
 
+/** @type {import("./schema.js").Schema<Uint8Array | undefined>} */
+const optionalHash = (value, name) => {
+  const result = optional(hash)(value, name);
+  check(!result || result.some((byte) => byte !== 0), `optional ${name} is an explicit zero`);
+  return result;
+};
+
+// No check here depends on the value of a policy parameter.
+/** @type {(schema: import("./schema.js").Schema<unknown>) => import("./schema.js").Schema<unknown>} */
+const parameters = (schema) => structure(Object.fromEntries(Array.from({ length: 27 }, (_, index) => [`parameter${index + 1}`, schema])));
+
 const envelope = structure({ signer: key, payload: bytes(), signature });
 
+// The fields that a genesis, and a membership of formats 1 to 3, can have.
 const membership = structure({
   adminKeys: list(key),
   adminThreshold: uint64,
   adminRevision: optional(uint64),
-  publishers: list(structure({ key, revoked: flag })),
+  publishers: list(structure({ key, revoked: flag, name: optional(text), prefixes: optional(list(text)) })),
   operators: list(
     structure({
       key,
@@ -30,6 +43,8 @@ const membership = structure({
       needsApproval: flag,
       voteBarred: flag,
       nonVoting: flag,
+      governanceRevision: optional(uint64),
+      formerKeys: optional(list(key)),
     }),
   ),
   servers: list(
@@ -42,18 +57,21 @@ const membership = structure({
       region: optional(text),
       linkMbit: optional(uint32),
       capacity: optional(uint64),
+      doubleVoteApplied: flag,
+      voteEndedEpoch: optional(uint64),
     }),
   ),
   purges: optional(list(structure({ id: hash, epoch: uint64 }))),
   format: optional(uint8),
   regions: optional(list(text)),
   address: optional(text),
+  policySettings: optional(parameters((value, name) => (value === undefined ? undefined : int64(value, name)))),
+  cancelledLastValidEpoch: optional(uint64),
+  voterChangeCount: atKey(16, optional(uint64)),
+  firstCountedEpoch: optional(uint64),
 });
 
-// No check here depends on the value of a policy parameter.
-const policy = structure(Object.fromEntries(Array.from({ length: 27 }, (_, index) => [`parameter${index + 1}`, uint64])));
-
-export const genesis = structure({ version: uint64, name: text, policy, members: membership });
+export const genesis = structure({ version: uint64, name: text, policy: parameters(uint64), members: membership });
 
 export const header = structure({
   epoch: uint64,
@@ -66,6 +84,12 @@ export const header = structure({
   time: int64,
   fileCount: uint64,
   byteCount: uint64,
+  ancestorCount: optional(uint64),
+  ancestorRoot: optionalHash,
+  authorityHash: optionalHash,
+  recordHash: optionalHash,
+  tableRoot: atKey(18, optionalHash),
+  stagedCount: optional(uint64),
 });
 
 export const vote = structure({ type: uint8, incarnation, epoch: uint64, round: uint64, headerHash: hash });
@@ -75,9 +99,20 @@ export const certificate = structure({
   commits: structure({ round: uint64, signatures: list(tuple({ voterIndex: uint32, incarnation, signature })) }),
 });
 
+export const authority = structure({ adminKeys: list(key), adminThreshold: uint64, voters: list(key), operatorKeys: list(key) });
+
+export const recovery = structure({
+  record: structure({ generation: uint64, baseHash: hash, superseded: optional(list(hash)), removedServers: optional(list(key)) }),
+  base: certificate,
+  authorities: optional(list(authority)),
+  baseMembers: optional(membership),
+  endorsements: list(structure({ signer: key, signature })),
+});
+
 export const chain = structure({
-  transitions: optional(list(structure({ certificate, voters: list(key) }))),
+  transitions: optional(list(structure({ certificate, voters: list(key), recovery: optional(recovery) }))),
   latest: certificate,
+  ancestry: optional(structure({ headerHash: hash, path: list(hash) })),
 });
 
 const verdict = tuple({

@@ -46,10 +46,19 @@ export class Reader {
 /** @type {(first: Key, second: Key) => number} */
 export const compareKeys = (first, second) => Buffer.compare(first.path, second.path) || Number(first.addedEpoch - second.addedEpoch);
 
+/** @type {(reader: Reader) => void} */
+function skipPublishers(reader) {
+  reader.readBytes(2); // marker
+  const numbers = [reader.readNumber(), reader.readNumber(), reader.readNumber()];
+  check(numbers.some((number) => number !== 0n) && numbers.every((number) => number < 1n << 16n), "an entry has invalid publishers");
+  reader.readNumber(); // time of the added epoch
+}
+
 /** @type {(reader: Reader, key: Key) => PageRecord} */
 function readLeafRecord(reader, key) {
   const [id, sha256, size] = [reader.readBytes(32), reader.readBytes(32), reader.readNumber()];
   reader.readNumber(); // modification time
+  if (reader.remaining[0] === 1 && reader.remaining[1] === 1) skipPublishers(reader);
   const markerOrEpoch = reader.readNumber();
   const isExtended = markerOrEpoch === EXTENSION_MARKER;
   const extension = isExtended ? [reader.readNumber(), reader.readNumber(), reader.readNumber()] : [0n];

@@ -81,12 +81,19 @@ export const tuple = (fields) => (value, name) => {
 };
 
 /**
+ * A field of a structure that skips to key. The fields after it continue from there.
+ * @type {<T>(key: number, schema: Schema<T>) => Schema<T>}
+ */
+export const atKey = (key, schema) => Object.assign(schema.bind(null), { key });
+
+/**
  * A map whose keys 1, 2, ... are fields, in order. The result keeps its encoding, for hashing.
  * @type {<F extends Record<string, Schema<unknown>>>(fields: F) => Schema<Fields<F> & {encoding: Uint8Array}>}
  */
 export const structure = (fields) => (value, name) => {
   check(value instanceof Map, `${name} is not a map`);
-  const keys = Object.keys(fields).map((_, index) => index + 1);
+  let lastKey = 0;
+  const keys = Object.values(fields).map((schema) => (lastKey = "key" in schema ? Number(schema.key) : lastKey + 1));
   for (const key of value.keys()) check(keys.includes(key), `${name} has the unknown key ${key}`);
   const values = keys.map((key) => value.get(key));
   return { ...convertFields(fields, values, name), encoding: encode(value) };
