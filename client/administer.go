@@ -24,13 +24,17 @@ func (c *Client) ChangeMembership(ctx context.Context, change MembershipChange) 
 		return Epoch{}, err
 	}
 	err := c.certifyChange(ctx, changeset.Change{Membership: &signed}, defaultCertifyTimeout, nil, func(ctx context.Context) (bool, error) {
-		members, err := c.fetchMembership(ctx)
+		members, err := c.fetchCheckpointMembership(ctx)
 		if err != nil {
 			return false, err
 		}
 		return c.hasEffect(ctx, members, signed.Change)
 	})
-	return c.Epoch(), err
+	certified := c.Epoch()
+	if err == nil {
+		err = c.waitUntilVisible(ctx, certified.Number)
+	}
+	return certified, err
 }
 
 // HasEffect reports whether members and, for a purge, the newest verified manifest show the effect of change.

@@ -33,8 +33,8 @@ type askPlan struct {
 	expectedDuration time.Duration
 	// isRandom starts at any server instead of the nearest.
 	isRandom bool
-	// excludedURL, if set, limits the request to the seeds with other URLs.
-	excludedURL string
+	// isSample asks answerCount random servers, of which at least half are seeds if there are as many, and no other.
+	isSample bool
 	// waits makes the request wait for servers that are starting or down, as the bytes of a read do.
 	waits bool
 	// relay is set for the lookup of a read that can use the whole file.
@@ -43,7 +43,7 @@ type askPlan struct {
 
 // needsSeeds reports whether the request compares or merges unsigned answers. Those count only if they are
 // from distinct servers, and every URL of a holder map may lead to the server that sent the map.
-func (p askPlan) needsSeeds() bool { return p.answerCount > 1 && p.isSettled == nil }
+func (p askPlan) needsSeeds() bool { return p.answerCount > 1 && p.isSettled == nil && !p.isSample }
 
 // server is the destination of one request.
 type server struct {

@@ -43,7 +43,7 @@ func (c *Client) FetchAuditedMap(ctx context.Context) (*AuditedMap, error) {
 	}
 	// A caller that reads no bytes would otherwise know only the seeds.
 	if len(c.listMappedMirrors()) < max(len(audited.Mirrors), 1) {
-		c.confirmWithHolderMap(ctx, true)
+		c.refreshHolderMap(ctx)
 	}
 	c.scheduleRefresh()
 	return audited, nil

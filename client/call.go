@@ -45,19 +45,13 @@ func newHTTPClient(options Options, guard *dialguard.Guard) *http.Client {
 // callServer sends one request that is safe to repeat, and returns a body of at most maxBytes.
 // A status other than 200 is a *download.StatusError. The error does not name the server.
 func (c *Client) callServer(ctx context.Context, baseURL, method, route string, body []byte, maxBytes int64) ([]byte, error) {
-	data, _, err := c.sendRequest(ctx, method, baseURL+route, body, maxBytes)
-	return data, err
-}
-
-// sendRequest is callServer, and also returns the header of the response.
-func (c *Client) sendRequest(ctx context.Context, method, requestURL string, body []byte, maxBytes int64) ([]byte, http.Header, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(callTimeout, func() { cancel(errCallTimeout) })
 	defer timer.Stop()
-	request, err := http.NewRequestWithContext(ctx, method, requestURL, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, baseURL+route, bytes.NewReader(body))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if len(body) > 0 {
 		request.Header.Set("Content-Type", protocol.ContentType)
@@ -68,14 +62,13 @@ func (c *Client) sendRequest(ctx context.Context, method, requestURL string, bod
 		c.httpClient.CloseIdleConnections() // After a change of the local address, all of them are dead.
 	}
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
-		return nil, nil, urlError.Err
+		return nil, urlError.Err
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	response.Body = &timedBody{ReadCloser: response.Body, timer: timer}
-	data, err := download.ReadResponse(response, maxBytes)
-	return data, response.Header, err
+	return download.ReadResponse(response, maxBytes)
 }
 
 // timedBody restarts timer after each callProgressBytes.
@@ -102,14 +95,12 @@ func (c *Client) callQuery(ctx context.Context, target *server, query []byte, pe
 		parameters = protocol.FormatNonceParameters(*pending.nonce)
 	}
 	if len(query) > protocol.MaxSmallQueryBytes {
-		var header http.Header
-		answer, header, err = c.sendRequest(target.call.TraceHTTP(ctx), http.MethodPost, target.url+protocol.QueryRoute+"?"+parameters, query, maxBytes)
-		target.call.IsUnconfirmed, target.call.IsIsolated = header.Get(protocol.UnconfirmedHeader) != "", header.Get(protocol.IsolatedHeader) != ""
+		answer, err = c.callTarget(ctx, target, http.MethodPost, protocol.QueryRoute+"?"+parameters, query, maxBytes)
 		return answer, nil, err
 	}
 	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?"
-	if pending.relay != nil && c.mayRelay(target.call.Mirror) {
-		return target.call.GetWithRelay(ctx, pending.relay.lifetime, route+protocol.FormatRelayParameters(maxRelayFetchBytes), maxBytes)
+	if pending.plan.relay != nil && c.mayRelay(target.call.Mirror) {
+		return target.call.GetWithRelay(ctx, pending.plan.relay.lifetime, route+protocol.FormatRelayParameters(maxRelayFetchBytes), maxBytes)
 	}
 	answer, err = target.call.Get(ctx, route+parameters, maxBytes)
 	return answer, nil, err

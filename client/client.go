@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
@@ -53,16 +55,15 @@ type Options struct {
 	// ServerURL is the first server to contact, before those of the archive file.
 	ServerURL string
 	// StateDirectory, if set, is where the newest verified epoch is kept between runs, so that no
-	// server can return the user to an older one. The round trips to regions are kept there too,
-	// and a record of each undecided change, so that a later run can cancel it.
+	// server can return the user to an older one. The round trips to regions are kept there too.
 	StateDirectory string
 	// CacheBytes bounds the cache of manifest pages. The default is 32 MiB.
 	CacheBytes int64
 	// BusyTimeout is how long a read that has received nothing waits while every mirror is overloaded,
 	// before it fails with an error for which [RetryAfter] is positive. The default is 3 s.
 	BusyTimeout time.Duration
-	// OnUnconfirmed, if set, is called when reads begin to use an epoch that no server could confirm
-	// as the newest. It must not block.
+	// OnUnconfirmed, if set, is called when reads begin to use an epoch that no freshness certificate
+	// covers. It must not block.
 	OnUnconfirmed func(Epoch)
 	// NoWait makes every change return at its certificate. Without it, the call waits up to 4 s longer, until no
 	// reader can get an unmarked answer from before the change. This client reads its own changes either way.
@@ -77,26 +78,22 @@ type Options struct {
 // Client reads one archive. It is safe for concurrent use. An idle client runs no goroutine
 // and sends nothing. It honors HTTP_PROXY, HTTPS_PROXY and NO_PROXY.
 type Client struct {
-	archiveID     signing.Hash
-	genesis       membership.Genesis
-	httpClient    *http.Client
-	downloader    *download.Downloader
-	servers       *serverList
-	epochs        *epochTracker
-	pending       *pendingLog
-	pages         *pageCache
-	holders       atomic.Pointer[holderMap]
-	members       atomic.Pointer[membership.Membership]
-	refresher     refresher
-	onUnconfirmed func(Epoch)
-	skipsWait     bool
-	locator       locator
-	discovery     discovery
-	attestedURLs  attestedURLCache
-	// readLookups limits the lookups with which reads begin.
-	readLookups *lookupLimiter
-	// falseClaims holds the time of each mirror's last false claim that a path had changed.
-	falseClaims sync.Map
+	archiveID  signing.Hash
+	genesis    membership.Genesis
+	httpClient *http.Client
+	downloader *download.Downloader
+	servers    *serverList
+	epochs     *epochTracker
+	pages      *pageCache
+	holders    atomic.Pointer[holderMap]
+	members    atomic.Pointer[membership.Membership]
+	refresher  refresher
+	freshness  freshnessKeeper
+	skipsWait  bool
+	locator    locator
+	discovery  discovery
+	// lookups holds the queries that reads share, by the hash of the page or the file that they lack, or certificateKey.
+	lookups flightGroup
 
 	// lifetime ends with Close, which then waits for background.
 	lifetime   context.Context
@@ -132,8 +129,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		httpClient: newHTTPClient(options, guard),
 		epochs:     epochs,
 		skipsWait:  options.NoWait,
-		pending:    newPendingLog(archive.file.ArchiveID, options.StateDirectory),
-		pages:      newPageCache(options.CacheBytes), readLookups: newLookupLimiter(), onUnconfirmed: options.OnUnconfirmed,
+		pages:      newPageCache(options.CacheBytes),
 	}
 	c.members.Store(c.genesis.Members)
 	guard.ListVoterPrefixes = c.ListVoterPrefixes
@@ -147,7 +143,8 @@ func New(archive *Archive, options Options) (*Client, error) {
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.AssumeDistances("", c.epochs.savedDistances)
 	})
-	c.servers, c.locator.client, c.locator.lookups = servers, c, newLookupLimiter()
+	c.servers, c.locator.client, c.locator.lookupSlots = servers, c, semaphore.NewWeighted(maxCandidateLookupCount)
+	c.freshness.client, c.freshness.onUnconfirmed = c, options.OnUnconfirmed
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }

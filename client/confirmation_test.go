@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -66,20 +65,35 @@ func TestIsolatedServersConfirmNoAbsence(t *testing.T) {
 	}
 }
 
-func TestNewReaderPrefersAConfirmedAnswerToAnIsolatedServer(t *testing.T) {
+// checkNewOrMarked requires that path has the contents "new", unless the read is marked.
+func checkNewOrMarked(t *testing.T, reader *client.Client, path string) {
+	t.Helper()
+	var actual bytes.Buffer
+	if result, err := reader.Read(t.Context(), path, client.ReadOptions{}, &actual); err != nil || (actual.String() != "new" && !result.File.IsUnconfirmed) {
+		t.Errorf("Read(%q) = %q, %v; expected the new version or a mark", path, &actual, err)
+	}
+}
+
+func TestNewReaderPassesAnIsolatedServerUnlessItsBytesAreMarked(t *testing.T) {
 	t.Parallel()
 	mesh := apitest.Start(t, 4)
 	firstEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("old"), "retired": []byte("withdrawn")})
 	isolateServers(mesh.Servers[0])
-	mesh.Publish(map[string][]byte{"replaced": []byte("new")})
+	mesh.Publish(map[string][]byte{"replaced": []byte("new"), "added": []byte("new")})
 	mesh.Source.Retire("obsolete", "retired")
 	open := func() *client.Client { return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL}) }
 	delayAnswers(mesh.Servers[1:]...)
-	checkRead(t, open(), "replaced", []byte("new"))
-	_ = checkReadError(t, open(), "retired", client.ErrRetired)
-	_ = checkReadError(t, open(), "blake3:"+content.DescribeBytes([]byte("withdrawn")).ID.String(), client.ErrRetired)
-	if _, err := open().Read(t.Context(), "retired", client.ReadOptions{Epoch: firstEpoch}, io.Discard); !errors.Is(err, client.ErrRetired) {
-		t.Errorf("Read in epoch=%d: err=%v, expected ErrRetired", firstEpoch, err)
+	checkNewOrMarked(t, open(), "replaced")
+	checkMarkedRead(t, open(), "added", "new", false)
+	checkMarkedRead(t, open(), "blake3:"+content.DescribeBytes([]byte("new")).ID.String(), "new", false)
+	_ = checkReadError(t, open(), "absent", client.ErrNotFound)
+	if files := collectValues(t, open().Walk(t.Context(), "", 0)); len(files) != 2 || files[0].Path != "added" {
+		t.Errorf("files=%+v, expected the two of the newest epoch", files)
+	}
+	for reference, epoch := range map[string]uint64{"retired": firstEpoch, "blake3:" + content.DescribeBytes([]byte("withdrawn")).ID.String(): 0} {
+		if result, err := open().Read(t.Context(), reference, client.ReadOptions{Epoch: epoch}, io.Discard); !errors.Is(err, client.ErrRetired) && !result.File.IsUnconfirmed {
+			t.Errorf("Read(%q) in epoch=%d: err=%v, expected ErrRetired or a mark", reference, epoch, err)
+		}
 	}
 }
 
@@ -98,7 +112,8 @@ func TestIsolatedHolderDoesNotConfirmACachedPath(t *testing.T) {
 		}
 		honest.ServeHTTP(writer, request)
 	})
-	checkRead(t, reader, "file", []byte("new"))
+	reader.ExpireCertificate()
+	checkNewOrMarked(t, reader, "file")
 }
 
 func TestPollCountsOnlyAuthenticatedOperators(t *testing.T) {
@@ -110,19 +125,20 @@ func TestPollCountsOnlyAuthenticatedOperators(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mesh := apitest.Start(t, 4)
-			mesh.Publish(map[string][]byte{"known": {1}})
-			liar := mesh.Servers[0]
-			liar.CutOff()
 			mesh.Publish(map[string][]byte{"saved": {2}})
+			liar := mesh.Servers[0]
 			for index, alias := range mesh.Servers[:3] {
-				fault := rewriteAnswer(func(answer *protocol.Answer) { edit(answer, index) })
+				fault := rewriteAnswer(func(answer *protocol.Answer) {
+					edit(answer, index)
+					answer.Location, answer.Pages = nil, nil
+				})
 				alias.SetFault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 					fault(writer, request, liar.Handler)
 				})
 			}
 			delayAnswers(mesh.Servers[3])
 			for range 5 {
-				if _, err := openReader(t, mesh, client.Options{ServerURL: liar.URL}).Resolve(t.Context(), "saved", 0); err != nil {
+				if _, err := openReader(t, mesh, client.Options{ServerURL: liar.URL}).Resolve(t.Context(), "blake3:"+content.DescribeBytes([]byte{2}).ID.String(), 0); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -134,6 +150,7 @@ func TestPollOfAnArchiveWithOneVoterAsksOtherServers(t *testing.T) {
 	t.Parallel()
 	current, stale := apitest.Start(t, 1), apitest.Start(t, 1)
 	expected := current.Publish(map[string][]byte{"saved": {1}})
+	isolateServers(stale.Servers...)
 	delayAnswers(current.Servers...)
 	actual, err := openReader(t, current, client.Options{ServerURL: stale.Servers[0].URL}).Refresh(t.Context())
 	if err != nil || actual.Number != expected {
@@ -182,26 +199,6 @@ func TestHolderMapCannotFillAPoll(t *testing.T) {
 	}
 }
 
-func TestReadsByEpochDoNotDisableThePathConfirmation(t *testing.T) {
-	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	citedEpoch := mesh.Publish(map[string][]byte{"cited": []byte("first"), "latest": []byte("0")})
-	mesh.Publish(map[string][]byte{"cited": []byte("second")})
-	reader := openReader(t, mesh, client.Options{})
-	warmUp(t, mesh, reader, "latest")
-	for version := range 10 {
-		expected := fmt.Append(nil, 1+version)
-		mesh.Publish(map[string][]byte{"latest": expected})
-		if _, err := reader.Read(t.Context(), "cited", client.ReadOptions{Epoch: citedEpoch}, io.Discard); err != nil {
-			t.Fatal(err)
-		}
-		checkRead(t, reader, "latest", expected)
-	}
-	if actual := reader.CountDistrustedMirrors(); actual != 0 {
-		t.Errorf("distrustedMirrorCount=%d in an honest mesh, expected 0", actual)
-	}
-}
-
 func TestReadOfNoBytesDoesNotTrustTheCache(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -221,6 +218,8 @@ func TestReadOfNoBytesDoesNotTrustTheCache(t *testing.T) {
 		reader := openReader(t, mesh, client.Options{})
 		checkRead(t, reader, "file", []byte(test.old))
 		mesh.Publish(map[string][]byte{"file": []byte("new")})
+		reader.RefreshHolderMap(t.Context())
+		reader.ExpireCertificate()
 		var actual bytes.Buffer
 		if _, err := reader.Read(t.Context(), "file", test.options, &actual); err != nil || actual.String() != "new" {
 			t.Errorf("%s: Read = %q, %v; expected the new version", name, &actual, err)

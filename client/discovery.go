@@ -27,32 +27,23 @@ type discovery struct {
 	request   singleFlight
 	// requestedAt belongs to the caller that runs request.
 	requestedAt time.Time
-	// mirrors holds the discovered servers until a holder map comes with a confirmation.
+	// mirrors holds the discovered servers until a holder map comes with a freshness certificate.
 	mirrors atomic.Pointer[[]download.Mirror]
 }
 
-// askWithDiscovery calls ask. If that reports !isCurrent and the seeds name further servers, it calls ask again.
-func (c *Client) askWithDiscovery(ctx context.Context, ask func() (isCurrent bool)) {
-	hasOnlySeeds := c.servers.learned.Load() == nil
-	if ask() || !hasOnlySeeds || ctx.Err() != nil {
-		return
-	}
+// discoverServers reports whether c knows more servers than its seeds, after one shared request for them if it did not.
+func (c *Client) discoverServers(ctx context.Context) bool {
 	if done, finish := c.discovery.request.join(); finish != nil {
-		c.discoverServers(ctx)
+		c.fetchSeedDirectory(ctx)
 		finish()
 	} else {
-		select {
-		case <-done:
-		case <-ctx.Done():
-		}
+		waitForTask(ctx, done)
 	}
-	if c.servers.learned.Load() != nil && ctx.Err() == nil {
-		ask()
-	}
+	return c.servers.learned.Load() != nil
 }
 
-// discoverServers learns the servers in the directory of sourceURL. They are hints, like a holder map.
-func (c *Client) discoverServers(ctx context.Context) {
+// fetchSeedDirectory learns the servers in the directory of sourceURL. They are hints, like a holder map.
+func (c *Client) fetchSeedDirectory(ctx context.Context) {
 	sourceURL := c.discovery.sourceURL.Load()
 	if sourceURL == nil || c.servers.learned.Load() != nil || time.Since(c.discovery.requestedAt) < minDiscoveryInterval {
 		return

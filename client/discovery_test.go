@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -27,19 +26,16 @@ func TestReaderPassesAnOnlySeedThatIsNotCurrent(t *testing.T) {
 			seed.IsImporting.Store(true)
 		},
 		"isolated": func(seed *apitest.Server) { isolateServers(seed) },
-		"isolated and slow to refuse": func(seed *apitest.Server) {
-			isolateServers(seed)
-			delayConfirmations(3*time.Second, seed)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mesh := startWithOneSeed(t)
 			mesh.Publish(map[string][]byte{"kept": []byte("results"), "replaced": []byte("old")})
 			applyFault(mesh.Servers[0])
-			expectedEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("new")})
+			expectedEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("new"), "added": []byte("new")})
 			open := func() *client.Client { return openReader(t, mesh, client.Options{}) }
-			checkRead(t, open(), "replaced", []byte("new"))
+			checkRead(t, open(), "added", []byte("new"))
+			checkNewOrMarked(t, open(), "replaced")
 			checkRead(t, open(), "blake3:"+content.DescribeBytes([]byte("results")).ID.String(), []byte("results"))
 			if actual, err := open().Refresh(t.Context()); err != nil || actual.Number != expectedEpoch {
 				t.Errorf("Refresh = %+v, %v; expected epoch=%d", actual, err, expectedEpoch)
@@ -48,13 +44,10 @@ func TestReaderPassesAnOnlySeedThatIsNotCurrent(t *testing.T) {
 	}
 }
 
-func TestServersThatSignNothingConfirmWhileTheSeedIsDown(t *testing.T) {
+func TestMissIsConfirmedWhileTheOnlySeedIsDown(t *testing.T) {
 	t.Parallel()
 	mesh := startWithOneSeed(t)
 	mesh.Publish(map[string][]byte{"file": {1}})
-	for _, server := range mesh.Servers {
-		server.SetFault(rewriteAnswer(func(answer *protocol.Answer) { answer.Statement = nil }))
-	}
 	reader := openReader(t, mesh, client.Options{})
 	reader.RefreshHolderMap(t.Context())
 	mesh.Servers[0].Kill()
@@ -73,9 +66,13 @@ func TestMapOfACutOffSeedKeepsTheDiscoveredServers(t *testing.T) {
 		answer.HolderMap = slices.DeleteFunc(answer.HolderMap, func(report protocol.MirrorShards) bool { return report.Mirror.URL != seed.URL })
 	}))
 	reader := openReader(t, mesh, client.Options{})
+	if _, err := reader.Refresh(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	for version := range byte(3) {
 		reader.RefreshHolderMap(t.Context())
 		mesh.Publish(map[string][]byte{"file": {2 + version}})
+		reader.ExpireCertificate()
 		if _, err := reader.Refresh(t.Context()); err != nil {
 			t.Fatalf("Refresh after mapCount=%d: %v", version+1, err)
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -45,8 +47,8 @@ type Epoch struct {
 	// IsStale is set if the epoch is much older than the archive's epoch interval: the mesh has
 	// no quorum, every server asked is behind, or the local clock is wrong.
 	IsStale bool `json:"stale"`
-	// IsUnconfirmed is set if the last search for the newest epoch reached only servers that are cut
-	// off from the voters. A later epoch may then exist.
+	// IsUnconfirmed is set if the servers that were last asked had no freshness certificate, as when they
+	// are cut off from the voters. A later epoch may then exist.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
@@ -57,19 +59,17 @@ func (c *Client) describeEpoch(header certificate.Header) Epoch {
 	return Epoch{
 		Number: header.Epoch, Time: header.Time().UTC(), ManifestRoot: header.ManifestRoot,
 		FileCount: header.FileCount, ByteCount: header.ByteCount, IsStale: c.isStale(header),
-		IsUnconfirmed: c.epochs.unconfirmedAt.Load() != nil,
+		IsUnconfirmed: c.freshness.isMarked(),
 	}
 }
 
 // waitForEpoch returns once c has verified epoch or a later one.
 func (c *Client) waitForEpoch(ctx context.Context, epoch uint64) error {
-	hasEpoch := func(answer *view) bool { return answer.header.Epoch >= epoch }
-	for c.checkpoint().Header.Epoch < epoch {
-		answer, err := c.askQuery(ctx, protocol.Query{Newest: true})
-		if err == nil && !hasEpoch(answer) {
-			answer, err = c.pollOperators(ctx, protocol.Query{}, hasEpoch)
-		}
-		if err == nil && !hasEpoch(answer) {
+	for isRetry := false; c.checkpoint().Header.Epoch < epoch; isRetry = true {
+		pending := c.prepareQuery(protocol.Query{Newest: true}, c.checkpoint(), nil)
+		pending.plan.isRandom = isRetry // The nearest server may be cut off.
+		answer, err := c.askPending(ctx, pending)
+		if err == nil && answer.header.Epoch < epoch && isRetry {
 			err = wakeup.Sleep(ctx, epochPollInterval)
 		}
 		if err != nil {
@@ -81,8 +81,7 @@ func (c *Client) waitForEpoch(ctx context.Context, epoch uint64) error {
 
 func (c *Client) checkpoint() certificate.Checkpoint { return *c.epochs.newest.Load() }
 
-// isStale reports whether a newer header should exist by the local clock. It only ever causes
-// further queries, so a wrong clock or a mesh without a quorum fails no read.
+// isStale reports whether a newer header should exist by the local clock. It fails no read.
 func (c *Client) isStale(header certificate.Header) bool {
 	return time.Now().After(c.computeStaleTime(header))
 }
@@ -100,28 +99,22 @@ func (c *Client) computeStaleTime(header certificate.Header) time.Time {
 type epochTracker struct {
 	archiveID signing.Hash
 	newest    atomic.Pointer[certificate.Checkpoint]
-	// At most one of confirmedAt and unconfirmedAt is set, by the last search for the newest epoch.
-	confirmedAt, unconfirmedAt atomic.Pointer[time.Time]
-	// markedLookupAt is the time of the last lookup after a failed confirmation, or nil if its answer was unmarked.
-	markedLookupAt atomic.Pointer[time.Time]
-	// isRetrying is set while a search runs in the background.
-	isRetrying atomic.Bool
-	// retryFailedAt is when such a search last ended without an answer.
-	retryFailedAt atomic.Pointer[time.Time]
 	// savedEpoch is the newest epoch that adopt has tried to save. saveMutex serializes those attempts.
 	savedEpoch atomic.Uint64
 	saveMutex  sync.Mutex
-	// verifyMutex makes concurrent answers of one epoch share one verification.
+	// verifyMutex makes concurrent answers of one epoch share one verification. It guards lastProof.
 	verifyMutex sync.Mutex
-	// coldQuery is the query that confirms the checkpoint.
-	coldQuery singleFlight
-	// liveFilePoll is the poll of a lookup that has found a live file without a confirmation.
-	liveFilePoll singleFlight
-	// isolationProbe is the probe that lookups share while they wait for a confirmation.
-	isolationProbe singleFlight
-	filePath       string
+	lastProof   verifiedProof
+	filePath    string
 	// savedDistances are those of the file when the client started.
 	savedDistances []protocol.Distance
+}
+
+// verifiedProof is a freshness certificate whose signatures have been verified for an answer at header.
+type verifiedProof struct {
+	header  certificate.Header
+	encoded []byte
+	proof   *freshness.Certificate
 }
 
 type checkpointFile struct {
@@ -150,15 +143,40 @@ func newEpochTracker(archiveID signing.Hash, checkpoint certificate.Checkpoint, 
 	return tracker, nil
 }
 
-// verify returns the header that chain proves from base, and adopts it if it is the newest.
-func (t *epochTracker) verify(base certificate.Checkpoint, chain certificate.Chain) (certificate.Header, error) {
+// verify returns the header that answer proves from base, and adopts it if it is the newest. proof is the
+// answer's freshness certificate, or nil. It applies to that header and to the newest.
+func (t *epochTracker) verify(base certificate.Checkpoint, answer protocol.Answer) (_ certificate.Header, proof *freshness.Certificate, err error) {
 	t.verifyMutex.Lock()
 	defer t.verifyMutex.Unlock()
-	next, err := advanceCheckpoint(t.archiveID, base, *t.newest.Load(), chain)
-	if err == nil {
-		t.adopt(next)
+	newest := *t.newest.Load()
+	if chain := answer.Chain; chain != nil && !isProvenByFreshness(answer, newest) {
+		if base, err = advanceCheckpoint(t.archiveID, base, newest, *chain); err != nil {
+			return base.Header, nil, err
+		}
+		answer.Chain = nil
 	}
-	return next.Header, err
+	if last := t.lastProof; answer.Chain == nil && base.Header == last.header && bytes.Equal(answer.Freshness, last.encoded) {
+		proof = last.proof
+	} else {
+		var verified certificate.VerifiedChain
+		if verified, proof, err = answer.VerifyEpoch(t.archiveID, base); err != nil {
+			return base.Header, nil, err
+		}
+		base = verified.Checkpoint
+	}
+	t.adopt(base)
+	if proof == nil || base.Header.RecordHash != t.newest.Load().Header.RecordHash {
+		return base.Header, nil, nil // The voters of a lost generation know nothing of its successor.
+	}
+	t.lastProof = verifiedProof{base.Header, answer.Freshness, proof}
+	return base.Header, proof, nil
+}
+
+// isProvenByFreshness reports whether the freshness certificate of answer stands for the commits of
+// its chain. A header in the epoch of newest needs neither, and must equal it.
+func isProvenByFreshness(answer protocol.Answer, newest certificate.Checkpoint) bool {
+	latest := answer.Chain.Latest
+	return len(answer.Freshness) > 0 && len(latest.Commits.Signatures) == 0 && !latest.Header.ChangesVoters() && latest.Header.Epoch != newest.Header.Epoch
 }
 
 // adopt makes a verified checkpoint the newest, unless a newer one is known. It saves the checkpoint
@@ -173,13 +191,6 @@ func (t *epochTracker) adopt(next certificate.Checkpoint) {
 		_ = t.save(nil) // Close repeats a failed write, and reports it.
 		t.savedEpoch.Store(max(t.savedEpoch.Load(), next.Header.Epoch))
 	}
-}
-
-// waitForColdQuery waits for a running query that may confirm the checkpoint, so that concurrent
-// first reads do not each download a certificate. If none runs, the caller's query is that one,
-// until it calls finish.
-func (t *epochTracker) waitForColdQuery(ctx context.Context) (finish func()) {
-	return t.coldQuery.waitOrStart(ctx)
 }
 
 // load returns the saved checkpoint. The file is a cache: if it is absent, damaged or another user's, the result

@@ -6,8 +6,8 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/renewal"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
@@ -30,38 +30,11 @@ func (c *Client) RefreshHolderMap(ctx context.Context) { c.refreshHolderMap(ctx)
 // HasHolderMap reports whether c routes reads by a holder map.
 func (c *Client) HasHolderMap() bool { return c.holders.Load() != nil }
 
-// DetectIsolation runs the probes of a read that waits for a confirmation.
-func (c *Client) DetectIsolation(ctx context.Context) bool {
-	return c.detectIsolation(ctx, protocol.Query{Paths: []string{probePath}})
+// ExpireCertificate has the effect of the wait of a command: the certificate of c ends, once no renewal runs.
+func (c *Client) ExpireCertificate() {
+	c.lookups.waitOrStart(c.lifetime, certificateKey)()
+	c.freshness.useState(func(state *renewal.State) { *state = renewal.State{} })
 }
-
-// ProbeTimeout bounds one of those probes.
-const ProbeTimeout = probeTimeout
-
-// MaxReadLookupCount is the limit on the concurrent lookups of reads.
-const MaxReadLookupCount = maxReadLookupCount
-
-// CountDistrustedMirrors returns the number of mirrors that c has seen make a false claim.
-func (c *Client) CountDistrustedMirrors() (mirrorCount int) {
-	for range c.falseClaims.Range {
-		mirrorCount++
-	}
-	return mirrorCount
-}
-
-// AgeFailedConfirmation moves the last failed confirmation into the past by duration.
-func (c *Client) AgeFailedConfirmation(duration time.Duration) {
-	c.epochs.unconfirmedAt.Store(new(c.epochs.unconfirmedAt.Load().Add(-duration)))
-}
-
-// IsRetryingConfirmation reports whether a confirmation runs in the background.
-func (c *Client) IsRetryingConfirmation() bool { return c.epochs.isRetrying.Load() }
-
-// MarkUnconfirmed records a failed confirmation.
-func (c *Client) MarkUnconfirmed() { c.markUnconfirmed() }
-
-// ExpireConfirmation has the effect of an epoch interval without a confirmation.
-func (c *Client) ExpireConfirmation() { c.epochs.confirmedAt.Store(nil) }
 
 // ListAuditedObjects returns the objects that an audit samples if inventory has every shard.
 func (c *Client) ListAuditedObjects(ctx context.Context, inventory attestation.Inventory, options AuditOptions) ([]content.Object, error) {

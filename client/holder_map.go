@@ -18,7 +18,7 @@ const (
 	// holderMapReadCount is the number of reads from which a client keeps a holder map. The map is
 	// larger than that many mirror lists only in the largest meshes.
 	holderMapReadCount = 4
-	// refreshesPerEpochInterval sets how often a client that is reading renews its checkpoint and map.
+	// refreshesPerEpochInterval sets how often a client that is reading renews its map.
 	refreshesPerEpochInterval = 3
 	// formerHolderEpochCount is the time, in epoch intervals, for which a server stays in the map after the last one that listed it.
 	formerHolderEpochCount = 10
@@ -155,43 +155,23 @@ func (c *Client) scheduleRefresh() {
 	}
 }
 
-// refreshHolderMap renews the checkpoint and the holder map. After a failure the old ones remain;
+// refreshHolderMap renews the holder map and the list of servers. After a failure the old ones remain;
 // reads that they mislead ask a server.
-func (c *Client) refreshHolderMap(ctx context.Context) {
-	isFirst := c.holders.Load() == nil
-	if isFirst {
-		c.fetchFirstHolderMaps(ctx)
-	}
-	c.confirmWithHolderMap(ctx, !isFirst || c.holders.Load() == nil)
-}
-
-// confirmWithHolderMap renews the checkpoint, the list of servers and, if isMapNeeded, the holder map.
-func (c *Client) confirmWithHolderMap(ctx context.Context, isMapNeeded bool) {
-	result, err := c.askQuery(ctx, requireConfirmation(protocol.Query{WithHolderMap: isMapNeeded}))
-	if err == nil && isMapNeeded {
-		c.storeHolderMap(result.answer)
-		if result.isConfirmed && !c.isStale(result.header) {
-			c.discovery.mirrors.Store(nil)
-		}
-	}
-	if err == nil && (!result.isConfirmed || c.isStale(result.header)) {
-		_, _ = c.FindNewestEpoch(ctx) // If it fails, the checkpoint expires and a read reports the cause.
-	}
-	// A poll discovers the servers that a cut-off server's map omits only while c has learned none, so this follows it.
-	if holders := c.holders.Load(); holders != nil && (err == nil || c.servers.learned.Load() == nil) {
-		c.servers.setLearned(c.discovery.appendDiscovered(holders.mirrors), schedule.SelectCaches(holders.mirrors))
-	}
-}
-
-// fetchFirstHolderMaps asks for no confirmation, which can take seconds: until c has a map, each read needs a lookup.
 //
 // A first map that omits many seeds may come from one side of a partition, which lacks many files
 // and may be behind. The maps of further servers are then added at once.
-func (c *Client) fetchFirstHolderMaps(ctx context.Context) {
-	for count := 0; count == 0 || (count < maxFirstMapCount && c.servers.areSeedsOmitted(c.listMappedMirrors())); count++ {
-		if result, err := c.askQuery(ctx, protocol.Query{Newest: true, WithHolderMap: true}); err == nil {
+func (c *Client) refreshHolderMap(ctx context.Context) {
+	isFirst := c.holders.Load() == nil
+	for count := 0; count == 0 || (isFirst && count < maxFirstMapCount && c.servers.areSeedsOmitted(c.listMappedMirrors())); count++ {
+		// A further map comes from a random server, so that no server can keep a client on a false one.
+		pending := c.prepareQuery(protocol.Query{WithHolderMap: true}, c.checkpoint(), nil)
+		pending.plan.isRandom = c.holders.Load() != nil
+		if result, err := c.askPending(ctx, pending); err == nil {
 			c.storeHolderMap(result.answer)
 		}
+	}
+	if holders := c.holders.Load(); holders != nil {
+		c.servers.setLearned(c.discovery.appendDiscovered(holders.mirrors), schedule.SelectCaches(holders.mirrors))
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -19,6 +21,8 @@ const (
 	directoryRenewalTimeout = time.Second
 	// The answers of independentSeedCount seeds include a true one if one server lies.
 	independentSeedCount = 2
+	// maxCandidateLookupCount bounds the concurrent lookups of mirrors. When many reads are late, most end before their turn.
+	maxCandidateLookupCount = 32
 )
 
 var (
@@ -30,8 +34,8 @@ var (
 // mirrors that it started with have failed or are late.
 type locator struct {
 	client *Client
-	// lookups is not that of client, so that a read that has begun does not wait behind new ones.
-	lookups *lookupLimiter
+	// lookupSlots has maxCandidateLookupCount slots.
+	lookupSlots *semaphore.Weighted
 
 	mutex     sync.Mutex
 	directory []download.Mirror
@@ -43,11 +47,10 @@ type locator struct {
 // include unverified servers and those that placement ranks.
 func (l *locator) FindCandidates(ctx context.Context, object content.Object) []download.Mirror {
 	hadHolderMap := l.client.holders.Load() != nil
-	release, err := l.lookups.acquireSlot(ctx)
-	if err != nil {
+	if l.lookupSlots.Acquire(ctx, 1) != nil {
 		return nil
 	}
-	defer release()
+	defer l.lookupSlots.Release(1)
 	if mirrors := l.client.findCachedMirrors(object.ID); !hadHolderMap && len(mirrors) > 0 {
 		return mirrors // The first map arrived during the wait.
 	}
@@ -65,11 +68,10 @@ func (l *locator) FindCandidates(ctx context.Context, object content.Object) []d
 
 // FindIndependentCandidates returns the mirrors that independentSeedCount seeds name now.
 func (l *locator) FindIndependentCandidates(ctx context.Context, object content.Object) (mirrors []download.Mirror) {
-	release, err := l.lookups.acquireSlot(ctx)
-	if err != nil {
+	if l.lookupSlots.Acquire(ctx, 1) != nil {
 		return nil
 	}
-	defer release()
+	defer l.lookupSlots.Release(1)
 	pending := l.client.prepareQuery(newLookupQuery(target{digest: protocol.Digest{Hash: object.ID}}, 0), l.client.checkpoint(), nil)
 	neededCount := independentSeedCount
 	call := func(ctx context.Context, target *server) (*view, error) {

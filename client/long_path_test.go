@@ -9,7 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
-func TestLongPathIsReadAndConfirmedThroughAProxy(t *testing.T) {
+func TestLongPathIsReadThroughAProxy(t *testing.T) {
 	t.Parallel()
 	mesh := apitest.Start(t, 1)
 	mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
@@ -23,6 +23,7 @@ func TestLongPathIsReadAndConfirmedThroughAProxy(t *testing.T) {
 	for _, version := range []string{"1", "2", "3"} {
 		contents := []byte(strings.Repeat(version, 2<<20))
 		mesh.Publish(map[string][]byte{path: contents})
+		reader.ExpireCertificate()
 		checkRead(t, reader, path, contents)
 	}
 }

@@ -157,5 +157,5 @@ func (c *Client) fetchNewestMembership(ctx context.Context) (*membership.Members
 	if _, err := c.FindNewestEpoch(ctx); err != nil {
 		return nil, err
 	}
-	return c.fetchMembership(ctx)
+	return c.fetchCheckpointMembership(ctx)
 }

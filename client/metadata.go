@@ -14,17 +14,24 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// fetchMembership returns the membership of the checkpoint or of a later epoch.
+// updateCheckpoint returns the header of the checkpoint, after advancing it to one server's newest epoch unless a
+// freshness certificate covers it. It asks for no certificate, so commands may call it.
+func (c *Client) updateCheckpoint(ctx context.Context) (_ certificate.Header, err error) {
+	if !c.freshness.isValid() {
+		_, err = c.askQuery(ctx, protocol.Query{Newest: true})
+	}
+	return c.checkpoint().Header, err
+}
+
+// fetchMembership returns the membership of the epoch that updateCheckpoint finds, or of a later one.
 func (c *Client) fetchMembership(ctx context.Context) (*membership.Membership, error) {
-	if !c.isConfirmed() && !c.isConfirmationFailing() {
-		if _, err := c.FindNewestEpoch(ctx); err != nil {
-			return nil, err
-		}
+	if _, err := c.updateCheckpoint(ctx); err != nil {
+		return nil, err
 	}
 	return c.fetchCheckpointMembership(ctx)
 }
 
-// fetchCheckpointMembership is fetchMembership without a confirmation of the checkpoint.
+// fetchCheckpointMembership is fetchMembership without a request for a later epoch.
 func (c *Client) fetchCheckpointMembership(ctx context.Context) (*membership.Membership, error) {
 	if members := c.members.Load(); members.Root() == c.checkpoint().Header.MembershipRoot {
 		return members, nil
@@ -54,7 +61,7 @@ func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (c
 	})
 }
 
-// fetchChainUntil returns a verified chain from the genesis to epoch. Servers of earlier releases have none for a past epoch.
+// fetchChainUntil returns a verified chain from the genesis to epoch.
 func (c *Client) fetchChainUntil(ctx context.Context, epoch uint64) (certificate.Chain, error) {
 	return askServers(ctx, c, func(ctx context.Context, target *server) (certificate.Chain, error) {
 		verified, err := c.fetchChainParts(ctx, target, certificate.GenesisCheckpoint(c.genesis), epoch)

@@ -31,6 +31,6 @@ func (c *Client) FindMirrors(ctx context.Context, file File) ([]Mirror, error) {
 	if mirrors := c.findCachedMirrors(file.BLAKE3); len(mirrors) > 0 {
 		return convertSlice(mirrors, newMirror), nil
 	}
-	resolved, err := c.resolveRemotely(ctx, target{digest: protocol.Digest{Hash: file.BLAKE3}}, 0, true, nil)
+	resolved, err := c.resolveRemotely(ctx, lookup{target: target{digest: protocol.Digest{Hash: file.BLAKE3}}, isRead: true})
 	return convertSlice(resolved.mirrors, newMirror), err
 }

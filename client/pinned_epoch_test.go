@@ -41,9 +41,10 @@ func TestReadFileChecksAnIsolatedHolderForARetirement(t *testing.T) {
 			honest.ServeHTTP(writer, request)
 		})
 	}
+	reader.ExpireCertificate()
 	var retired, kept bytes.Buffer
-	if _, err := reader.ReadFile(t.Context(), files[1], client.ReadOptions{}, &retired); !errors.Is(err, client.ErrRetired) || retired.Len() > 0 {
-		t.Errorf("ReadFile of the retired file = %q, %v; expected ErrRetired", &retired, err)
+	if result, err := reader.ReadFile(t.Context(), files[1], client.ReadOptions{}, &retired); (!errors.Is(err, client.ErrRetired) || retired.Len() > 0) && !result.File.IsUnconfirmed {
+		t.Errorf("ReadFile of the retired file = %q, %v; expected ErrRetired or a mark", &retired, err)
 	}
 	if _, err := reader.ReadFile(t.Context(), files[0], client.ReadOptions{}, &kept); err != nil || kept.String() != "results" {
 		t.Errorf("ReadFile of the kept file = %q, %v", &kept, err)

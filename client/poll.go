@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -16,111 +15,55 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// polledOperatorCount is the number of operators that must agree on what no proof can show:
-// that no newer epoch exists, or that no file has a given hash.
+// polledOperatorCount is the number of operators that must agree on what no proof can show: that no
+// file, or no readable one, has a given hash.
 const polledOperatorCount = 3
 
 // pollAnswer is one answer to a poll.
 type pollAnswer struct {
 	*view
-	// operator is the certified operator of the answer's signer, or -1.
+	// operator is the certified operator that has signed a fresh answer, or -1.
 	operator int
-	url      string
 }
 
-// pollOperators sends query to servers that first check with the voters. It ends when polledOperatorCount
-// authenticated operators have confirmed their answers, when isFinal accepts a recent answer that is not
-// older than another, or when no further server answers in time. It returns the best answer, which is
-// confirmed if an authenticated operator, or a server that signs nothing, has confirmed its own.
-func (c *Client) pollOperators(ctx context.Context, query protocol.Query, isFinal func(*view) bool) (best *view, err error) {
-	var isComplete bool
-	c.askWithDiscovery(ctx, func() bool {
-		best, isComplete, err = c.runPoll(ctx, query, isFinal)
-		if isComplete && c.isConfirmationRefuted(ctx, best) {
-			best, isComplete, err = c.runPoll(ctx, query, isFinal)
-		}
-		return isComplete || (err == nil && best.isConfirmed) || RetryAfter(err) > 0
-	})
-	switch {
-	case err != nil, isComplete && ctx.Err() != nil:
-	case best.isConfirmed:
-		c.epochs.markConfirmed()
-	case !isComplete && requireConfirmation(query).AsOf > best.header.Epoch:
-		c.markUnconfirmed()
-	}
-	return best, err
-}
-
-// runPoll is pollOperators for the servers that c knows. isComplete means that isFinal has accepted best.
-func (c *Client) runPoll(ctx context.Context, query protocol.Query, isFinal func(*view) bool) (best *view, isComplete bool, err error) {
-	pending := c.prepareQuery(requireConfirmation(query), c.checkpoint(), nil)
+// pollOperators looks up the digest of target until an answer shows a readable file, polledOperatorCount operators have
+// signed one that does not, or no further server answers in time. Such an answer is fresh only if an operator has signed one.
+func (c *Client) pollOperators(ctx context.Context, target target) (*view, error) {
+	query := newLookupQuery(target, 0)
+	query.Newest = true
+	pending := c.freshness.prepareQuery(query)
 	pending.nonce = new(protocol.Nonce)
 	_, _ = rand.Read(pending.nonce[:]) // crypto/rand.Read never fails.
-	isSufficient := func(answer *view) bool { return isFinal(answer) && !c.isStale(answer.header) }
-	call := func(ctx context.Context, target *server) (pollAnswer, error) {
-		answer, err := c.sendQuery(ctx, target, pending)
-		next := pollAnswer{view: answer, operator: -1, url: target.url}
-		if err == nil && answer.isConfirmed && !isSufficient(answer) {
-			next.operator, err = c.findSignerOperator(ctx, target, answer)
+	call := func(ctx context.Context, source *server) (pollAnswer, error) {
+		answer, err := c.sendQuery(ctx, source, pending)
+		next := pollAnswer{view: answer, operator: -1}
+		if err == nil && answer.isFresh && !isReadable(target, answer) {
+			next.operator, err = c.findSignerOperator(ctx, source, answer)
 		}
 		return next, err
 	}
 	var answers []*view
-	var final *view
-	var isConfirmed atomic.Bool
-	var hasUnsignedConfirmation bool
-	var newestEpoch uint64
-	operators, answerCount := map[int]bool{}, polledOperatorCount
-	plan := askPlan{answerCount: answerCount, isSettled: isConfirmed.Load}
-	pollContext, endPoll := context.WithCancel(ctx)
-	var confirmations pollConfirmations
-	var watcher sync.WaitGroup
-	var isAttested bool
-	err = collectAnswers(pollContext, c.servers, plan, call, func(next pollAnswer) int {
-		answers, newestEpoch = append(answers, next.view), max(newestEpoch, next.header.Epoch)
-		if next.header.Epoch == newestEpoch && isSufficient(next.view) {
-			final = next.view
-			return 0
-		}
-		if next.isConfirmed {
-			confirmations.addAnswer(next)
-		}
-		if next.isConfirmed && next.signer == (ServerID{}) && !hasUnsignedConfirmation {
-			// It is from an earlier release, or an alias. It counts, but only attested URLs or all seeds end the poll early.
-			hasUnsignedConfirmation = true
-			watcher.Go(func() {
-				isAttested = c.waitForAttestedOperators(pollContext, &confirmations)
-				endPoll()
-			})
-		}
-		switch {
-		case next.operator >= 0:
+	var isSigned atomic.Bool
+	operators := map[int]bool{}
+	err := collectAnswers(ctx, c.servers, askPlan{answerCount: polledOperatorCount, isSettled: isSigned.Load}, call, func(next pollAnswer) int {
+		answers = append(answers, next.view)
+		if next.operator >= 0 {
 			operators[next.operator] = true
-			isConfirmed.Store(true)
-		case next.isConfirmed && c.servers.isSeed(next.url):
-			// One operator may have many URLs, so only the answers of all seeds can replace signatures.
-			answerCount = max(len(c.servers.seeds), polledOperatorCount)
-			isConfirmed.Store(true)
+			isSigned.Store(true)
 		}
-		if len(operators) >= polledOperatorCount {
+		if isReadable(target, next.view) {
 			return 0
 		}
-		return answerCount - len(operators)
+		return polledOperatorCount - len(operators)
 	})
-	endPoll()
-	watcher.Wait()
-	if err != nil && !isAttested {
-		return nil, false, err
+	if err != nil {
+		return nil, err
 	}
-	best = final
-	if final == nil {
-		best, err = c.selectBestAnswer(ctx, answers)
-		if err != nil {
-			return nil, false, err
-		}
+	best, err := c.selectBestAnswer(ctx, answers)
+	if err == nil && !isReadable(target, best) {
+		best.isFresh = isSigned.Load()
 	}
-	best.isConfirmed = isConfirmed.Load() || hasUnsignedConfirmation || (final != nil && final.isConfirmed)
-	return best, final != nil, nil
+	return best, err
 }
 
 // verifyStatement returns the signer of the statement in result, which must cover that answer to encodedQuery.
@@ -145,7 +88,7 @@ func (c *Client) findSignerOperator(ctx context.Context, target *server, answer 
 	if !ok && members.Root() != answer.header.MembershipRoot {
 		fetched, err := c.sendQuery(ctx, target, c.prepareQuery(protocol.Query{Newest: true, WithMembership: true}, c.checkpoint(), nil))
 		if err != nil {
-			return -1, ctx.Err() // The answer then counts as an unsigned one.
+			return -1, ctx.Err() // The answer then counts for no operator.
 		}
 		c.members.CompareAndSwap(members, fetched.answer.Membership)
 		members = fetched.answer.Membership
@@ -170,7 +113,7 @@ func (c *Client) selectBestAnswer(ctx context.Context, answers []*view) (*view, 
 			continue
 		}
 		checkedKeys[entry.Key()] = true
-		current, err := c.askQuery(ctx, protocol.Query{Paths: []string{entry.Path}, AsOf: entry.AddedEpoch, Newest: true, WithMirrors: true})
+		current, err := c.askPending(ctx, c.freshness.prepareQuery(protocol.Query{Paths: []string{entry.Path}, AsOf: entry.AddedEpoch, Newest: true, WithMirrors: true}))
 		if err != nil {
 			return nil, err
 		}

@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
@@ -14,17 +13,9 @@ import (
 // maxConcurrentLookupPartCount bounds the concurrent queries of one call of lookupVersions.
 const maxConcurrentLookupPartCount = 8
 
-// getConfirmedHeader returns the newest verified header, after a refresh if it may be so old that servers lack its pages.
-func (c *Client) getConfirmedHeader(ctx context.Context) (header certificate.Header, err error) {
-	if !c.isConfirmed() {
-		_, err = c.Refresh(ctx)
-	}
-	return c.checkpoint().Header, err
-}
-
 // lookupVersions returns the result of [manifest.Tree.Lookup] for each key, in the newest verified epoch.
 func (c *Client) lookupVersions(ctx context.Context, keys []manifest.Key) ([]manifest.Entry, error) {
-	header, err := c.getConfirmedHeader(ctx)
+	header, err := c.updateCheckpoint(ctx)
 	if err != nil {
 		return nil, err
 	}

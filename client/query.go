@@ -1,15 +1,16 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -22,10 +23,8 @@ type view struct {
 	trace  *protocol.Trace
 	// answer has the unverified parts. It is zero if the cache answered.
 	answer protocol.Answer
-	// isConfirmed means that the voters confirmed to the server, after the query was sent, that no later epoch changes the result.
-	isConfirmed bool
-	// url is that of the server that answered.
-	url string
+	// isFresh means that header reflects every command that had returned when the query began.
+	isFresh bool
 	// signer is the server whose statement covers the answer, or zero.
 	signer ServerID
 	// relay, if set, has the bytes of the first entry.
@@ -39,9 +38,9 @@ type pendingQuery struct {
 	knownPages manifest.PageSet
 	// local is the result from the cache, or nil if a page is missing.
 	local *view
-	// waits and relay are those of askPlan.
-	waits bool
-	relay *relayPlan
+	// isCovered means that a certificate covered base when the query began.
+	isCovered bool
+	plan      askPlan
 	// nonce, if set, asks for the server's signed statement.
 	nonce *protocol.Nonce
 }
@@ -50,7 +49,7 @@ type pendingQuery struct {
 func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint, heldPages manifest.PageSet) *pendingQuery {
 	query.Epoch, query.Root = base.Header.Epoch, query.SelectRoot(base.Header)
 	query.KnownPages = slices.Collect(maps.Keys(heldPages))
-	pending := &pendingQuery{base: base}
+	pending := &pendingQuery{base: base, plan: askPlan{isSmall: len(query.Paths) == 1 || query.Digest != nil}}
 	trace, err := query.Walk(manifest.Tree{Root: query.Root, Source: layeredSource{heldPages, c.pages}})
 	if err == nil && query.Digest == nil {
 		pending.local = &view{header: base.Header, trace: trace}
@@ -66,17 +65,18 @@ func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint,
 	return pending
 }
 
-// sendQuery sends pending to one server and verifies the answer.
+// sendQuery sends pending to one server and verifies the answer. It asks that server again only
+// to continue a long chain, and with a nonce if the clock rejects its certificate.
 func (c *Client) sendQuery(ctx context.Context, target *server, pending *pendingQuery) (*view, error) {
-	for isRefused := false; ; {
-		encodedQuery := signing.Encode(pending.query)
-		data, relay, err := c.callQuery(ctx, target, encodedQuery, pending)
-		if refusal, ok := errors.AsType[*download.StatusError](err); ok && refusal.Status == http.StatusServiceUnavailable || target.call.IsUnconfirmed {
-			c.discovery.sourceURL.Store(&target.url)
+	for {
+		query, sentAt := pending.query, time.Now()
+		if query.Fresh {
+			query.Nonce = c.freshness.createNonce()
 		}
-		if pending.query.Refresh && download.IsUnconfirmedRefusal(err) {
-			pending, isRefused = pending.omitConfirmation(), true // Reads need no quorum.
-			continue
+		encodedQuery := signing.Encode(query)
+		data, relay, err := c.callQuery(ctx, target, encodedQuery, pending)
+		if refusal, ok := errors.AsType[*download.StatusError](err); ok && refusal.Status == http.StatusServiceUnavailable {
+			c.discovery.sourceURL.Store(&target.url)
 		}
 		if err != nil {
 			return nil, err
@@ -85,30 +85,45 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 		if err != nil {
 			return nil, err
 		}
-		answer.IsUnconfirmed, answer.IsIsolated = isRefused || target.call.IsUnconfirmed, target.call.IsIsolated
-		var result *view
 		if answer.IsPartial {
-			pending, err = c.advanceQuery(pending, answer.Chain)
-		} else {
-			result, err = c.verifyAnswer(pending, answer)
-			if err == nil && pending.nonce != nil && answer.Statement != nil {
-				result.signer, err = c.verifyStatement(result, *pending.nonce, encodedQuery)
+			if pending, err = c.advanceQuery(pending, answer.Chain); err != nil {
+				return nil, wrapVerificationError(err)
 			}
-			if err == nil {
-				result.url = target.url
-				if answer.Routing != nil {
-					c.applyRouting(target.url, answer.Routing, result.firstEntry().Object.ID)
-					result.acceptRelay(relay, answer.Routing.Relay)
-				}
-				return result, nil
-			}
+			continue
 		}
-		if errors.Is(err, certificate.ErrOlderEpoch) {
-			return nil, err
+		result, proof, err := c.verifyAnswer(pending, answer)
+		if err == nil && pending.nonce != nil && answer.Statement != nil {
+			result.signer, err = c.verifyStatement(result, *pending.nonce, encodedQuery)
+		}
+		if err == nil && proof != nil {
+			err = c.freshness.acceptCertificate(proof, query.Nonce, sentAt)
+		}
+		if errors.Is(err, freshness.ErrClock) && query.Fresh && query.Nonce == (Hash{}) {
+			continue
+		} else if errors.Is(err, freshness.ErrClock) {
+			proof = nil
 		} else if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrVerification, err)
+			return nil, wrapVerificationError(err)
 		}
+		result.isFresh = pending.isCovered || proof != nil
+		if query.Fresh && proof == nil {
+			target.call.IsUnconfirmed = true
+			c.discovery.sourceURL.Store(&target.url)
+		}
+		if answer.Routing != nil {
+			c.applyRouting(target.url, answer.Routing, result.firstEntry().Object.ID)
+			result.acceptRelay(relay, answer.Routing.Relay)
+		}
+		return result, nil
 	}
+}
+
+// wrapVerificationError returns err, the reason for rejecting an answer. A server that is behind has not lied.
+func wrapVerificationError(err error) error {
+	if errors.Is(err, certificate.ErrOlderEpoch) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrVerification, err)
 }
 
 // advanceQuery verifies the chain of a partial answer, and returns pending bound to a later checkpoint.
@@ -116,91 +131,58 @@ func (c *Client) advanceQuery(pending *pendingQuery, chain *certificate.Chain) (
 	if pending.query.Pinned || chain == nil || chain.Latest.Header.Epoch <= pending.base.Header.Epoch || !chain.Latest.Header.ChangesVoters() {
 		return nil, fmt.Errorf("the partial answer does not end at a transition after epoch=%d", pending.base.Header.Epoch)
 	}
-	if _, err := c.epochs.verify(pending.base, *chain); err != nil {
+	if _, _, err := c.epochs.verify(pending.base, protocol.Answer{Chain: chain}); err != nil {
 		return nil, err
 	}
 	next := c.prepareQuery(pending.query, c.checkpoint(), pending.knownPages)
-	next.nonce = pending.nonce
+	next.nonce, next.isCovered = pending.nonce, pending.isCovered
 	return next, nil
 }
 
-// requireConfirmation makes a server confirm with the voters that query, which selects no epoch, has the
-// result of the newest one. Selecting a later epoch than any has that effect on earlier releases too.
-func requireConfirmation(query protocol.Query) protocol.Query {
-	query.Refresh = true
-	query.AsOf = cmp.Or(query.AsOf, manifest.NewestEpoch)
-	return query
-}
-
-// omitConfirmation returns p as a query for the newest epoch that a server knows.
-func (p *pendingQuery) omitConfirmation() *pendingQuery {
-	next := *p
-	next.query.Refresh, next.query.Newest, next.nonce, next.relay = false, true, nil, nil
-	return &next
-}
-
-func (c *Client) verifyAnswer(pending *pendingQuery, answer protocol.Answer) (*view, error) {
+// verifyAnswer also returns the freshness certificate of answer, or nil. Its signatures are verified, and its validity is not.
+func (c *Client) verifyAnswer(pending *pendingQuery, answer protocol.Answer) (result *view, proof *freshness.Certificate, err error) {
 	query, result := pending.query, &view{header: pending.base.Header, answer: answer}
 	if answer.Location != nil && query.Digest == nil {
-		return nil, errors.New("the answer has a location, but the query has no digest")
+		return nil, nil, errors.New("the answer has a location, but the query has no digest")
 	}
 	pages, err := manifest.NewPageSet(answer.Pages)
-	if err != nil {
-		return nil, err
+	if err == nil && !query.Pinned && (answer.Chain != nil || answer.Freshness != nil) {
+		result.header, proof, err = c.epochs.verify(pending.base, answer)
 	}
-	if answer.Chain != nil && !query.Pinned {
-		result.header, err = c.epochs.verify(pending.base, *answer.Chain)
-		if err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, nil, err
 	}
 	tree := manifest.Tree{Root: query.SelectRoot(result.header), Source: layeredSource{pages, pending.knownPages}}
 	result.trace, err = query.Locate(answer.Location).Walk(tree)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if answer.Location != nil && (len(result.trace.Entries) == 0 || !query.Digest.Matches(result.trace.Entries[0])) {
-		return nil, fmt.Errorf("path %.200q does not have hash=%s", answer.Location.Path, query.Digest.Hash)
+		return nil, nil, fmt.Errorf("path %.200q does not have hash=%s", answer.Location.Path, query.Digest.Hash)
 	}
 	if query.WithMembership && (answer.Membership == nil || answer.Membership.Root() != result.header.MembershipRoot) {
-		return nil, fmt.Errorf("the membership does not have root=%s of epoch=%d", result.header.MembershipRoot, result.header.Epoch)
+		return nil, nil, fmt.Errorf("the membership does not have root=%s of epoch=%d", result.header.MembershipRoot, result.header.Epoch)
 	}
-	result.isConfirmed = query.Refresh && query.AsOf > result.header.Epoch
 	c.pages.addPages(result.trace.Pages)
-	return result, nil
+	if query.WithChangedPages && tree.Root != query.Root {
+		c.pages.addPages(protocol.FindChangedPages(manifest.Tree{Root: tree.Root, Source: pages}, manifest.Tree{Source: pages}))
+	}
+	return result, proof, nil
 }
 
-// askQuery returns the first valid answer to query.
+// askQuery returns the first valid answer to query. It asks for no freshness certificate.
 func (c *Client) askQuery(ctx context.Context, query protocol.Query) (*view, error) {
 	return c.askPending(ctx, c.prepareQuery(query, c.checkpoint(), nil))
 }
 
+// askPending returns the first valid answer to pending. If c knows only its seeds and they refuse, it asks the servers that they name.
 func (c *Client) askPending(ctx context.Context, pending *pendingQuery) (*view, error) {
-	result, err := c.askOneServer(ctx, pending)
-	if err == nil && c.isConfirmationRefuted(ctx, result) {
-		next := c.prepareQuery(pending.query, c.checkpoint(), pending.knownPages)
-		next.waits = pending.waits
-		result, err = c.askOneServer(ctx, next)
+	call := func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) }
+	hadOnlySeeds := c.servers.learned.Load() == nil
+	result, err := askFirst(ctx, c, pending.plan, call)
+	if err != nil && hadOnlySeeds && RetryAfter(err) == 0 && ctx.Err() == nil && c.discoverServers(ctx) {
+		return askFirst(ctx, c, pending.plan, call)
 	}
-	if err == nil && ctx.Err() == nil && result.isConfirmed && !c.isStale(result.header) {
-		c.epochs.markConfirmed()
-	}
-	return result, err
-}
-
-func (c *Client) askOneServer(ctx context.Context, pending *pendingQuery) (*view, error) {
-	query := pending.query
-	isLookup := len(query.Paths) == 1 || query.Digest != nil
-	// A renewed map comes from a random server, so that no server can keep a client on a false one.
-	plan := askPlan{isSmall: isLookup && !query.Refresh, isRandom: query.WithHolderMap && c.holders.Load() != nil, waits: pending.waits, relay: pending.relay}
-	var result *view
-	var err error
-	c.askWithDiscovery(ctx, func() bool {
-		result, err = askFirst(ctx, c, plan, func(ctx context.Context, target *server) (*view, error) {
-			return c.sendQuery(ctx, target, pending)
-		})
-		return err == nil || RetryAfter(err) > 0
-	})
 	return result, err
 }
 

@@ -37,8 +37,8 @@ func TestColdReadOnASlowLinkDoesNotHedgeEachSegment(t *testing.T) {
 }
 
 func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {
-	// Not parallel: the bound holds only while the mock server answers within maxLookupSlotTime.
-	const readCount, path = 4 * client.MaxReadLookupCount, "tree/000/file-00000"
+	t.Parallel()
+	const readCount, maxQueryCount, path = 512, 256, "tree/000/file-00000"
 	mesh := apitest.Start(t, 1)
 	mesh.Publish(generateFiles("tree", 1000))
 	reader := openReader(t, mesh, client.Options{})
@@ -60,8 +60,8 @@ func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The margin is for the holder map, and for reads that ask for further mirrors on a busy machine.
-	if actual := mesh.QueryCount.Load(); actual > 2*client.MaxReadLookupCount {
-		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, 2*client.MaxReadLookupCount)
+	if actual := mesh.QueryCount.Load(); actual > maxQueryCount {
+		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, maxQueryCount)
 	}
 }
 

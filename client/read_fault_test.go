@@ -13,7 +13,9 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -32,7 +34,10 @@ var falseAnswers = map[string]func(*protocol.Answer){
 		}
 	},
 	"missing signature": func(answer *protocol.Answer) {
-		if answer.Chain != nil {
+		if proof, err := freshness.ParseCertificate(answer.Freshness); err == nil {
+			proof.Shares = proof.Shares[1:]
+			answer.Freshness = signing.Encode(proof)
+		} else if answer.Chain != nil {
 			answer.Chain.Latest.Commits.Signatures = answer.Chain.Latest.Commits.Signatures[1:]
 		}
 	},
@@ -113,7 +118,7 @@ func TestFaultyFirstServerChangesNoResult(t *testing.T) {
 func TestClientNeverReturnsToOlderEpoch(t *testing.T) {
 	mesh := apitest.Start(t, 2)
 	mesh.Publish(map[string][]byte{"file": []byte("old")})
-	mesh.Servers[0].CutOff()
+	isolateServers(mesh.Servers[0])
 	mesh.Publish(map[string][]byte{"file": []byte("new")})
 	options := client.Options{ServerURL: mesh.Servers[1].URL, StateDirectory: filepath.Join(t.TempDir(), "state")}
 	first := openReader(t, mesh, options)
@@ -131,7 +136,7 @@ func TestClientNeverReturnsToOlderEpoch(t *testing.T) {
 	if len(paths) != 2 || paths[1] != paths[0]+".lock" || os.WriteFile(paths[0], []byte("damaged"), 0o600) != nil {
 		t.Fatalf("state files = %v, expected one writable file and its lock", paths)
 	}
-	checkRead(t, openReader(t, mesh, options), "file", []byte("old"))
+	checkMarkedRead(t, openReader(t, mesh, options), "file", "old", true)
 }
 
 func TestStaleAnswerIsCheckedWithOtherOperators(t *testing.T) {

@@ -101,6 +101,7 @@ func TestWarmReadFollowsPublishReplaceAndRetire(t *testing.T) {
 		checkRead(t, reader, "file", first)
 		checkRead(t, reader, byHash, first)
 		mesh.Publish(map[string][]byte{"file": []byte("second")})
+		reader.ExpireCertificate()
 		checkRead(t, reader, byHash, first)
 		checkRead(t, reader, "file", []byte("second"))
 		if old, err := reader.Resolve(t.Context(), "file", firstEpoch); err != nil || old.Size != int64(len(first)) || old.SupersededEpoch != firstEpoch+1 {
@@ -111,6 +112,7 @@ func TestWarmReadFollowsPublishReplaceAndRetire(t *testing.T) {
 			t.Errorf("read of a replaced version = %q, %v; expected %q", superseded.Bytes(), err, first)
 		}
 		mesh.Source.RetireVersion("wrong", "file", firstEpoch)
+		reader.ExpireCertificate()
 		_ = checkReadError(t, reader, byHash, client.ErrRetired)
 		if _, err := reader.Read(t.Context(), "file", client.ReadOptions{Epoch: firstEpoch}, io.Discard); !errors.Is(err, client.ErrRetired) {
 			t.Errorf("read of a retired version: err=%v, expected ErrRetired", err)
@@ -120,6 +122,7 @@ func TestWarmReadFollowsPublishReplaceAndRetire(t *testing.T) {
 		}
 
 		mesh.Source.Retire("withdrawn", "file")
+		reader.ExpireCertificate()
 		err := checkReadError(t, reader, "file", client.ErrRetired)
 		if retired, ok := errors.AsType[*client.RetiredError](err); !ok || retired.File.Reason != "withdrawn" {
 			t.Errorf("err=%v, expected a RetiredError with the reason", err)
@@ -135,14 +138,8 @@ func TestReplacedPathIsNotReportedAsRetired(t *testing.T) {
 	reader := openReader(t, mesh, client.Options{})
 	warmUp(t, mesh, reader, "file")
 	mesh.Publish(map[string][]byte{"file": []byte("second")})
-	// No holder of the first version is left to say that the path has changed.
-	firstID := content.DescribeBytes([]byte("first")).ID.String()
-	mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if strings.HasSuffix(request.URL.Path, firstID) {
-			honest = http.NotFoundHandler()
-		}
-		honest.ServeHTTP(writer, request)
-	})
+	mesh.Source.RetireVersion("wrong", "file", 1)
+	// The reader's certificate still covers the first version, which its holder calls retired.
 	checkRead(t, reader, "file", []byte("second"))
 }
 

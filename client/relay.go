@@ -23,12 +23,9 @@ type relayPlan struct {
 	cache *download.Mirror
 }
 
-// planRelay returns nil unless options select the whole live file. ctx must end with the read.
-func (c *Client) planRelay(ctx context.Context, target target, options ReadOptions) *relayPlan {
-	if options.Epoch != 0 || options.Range != (Range{}) {
-		return nil
-	}
-	plan := &relayPlan{lifetime: ctx}
+// planRelay returns the plan of a read of the whole live file of target. lifetime must end with the read.
+func (c *Client) planRelay(lifetime context.Context, target target) *relayPlan {
+	plan := &relayPlan{lifetime: lifetime}
 	key := sha256.Sum256([]byte(target.String()))
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		plan.cache = scheduler.FindRelay(time.Now(), key)

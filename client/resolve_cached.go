@@ -1,33 +1,77 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/renewal"
 )
 
-// ResolveCached is [Client.Resolve], but it finds a readable file without asking a server if the cache
-// proves it in an epoch that was confirmed as the newest within maxAge.
-func (c *Client) ResolveCached(ctx context.Context, reference string, epoch uint64, maxAge time.Duration) (File, error) {
+// maxSharedLookupCount bounds the lookups of other reads that one read waits for: one for each level of a large manifest.
+const maxSharedLookupCount = 4
+
+// ResolveCached is [Client.Resolve] as a read does it: it finds a readable file without a request if the cache
+// proves it. Unlike Resolve it may then miss a change whose command is still waiting, or did not wait.
+func (c *Client) ResolveCached(ctx context.Context, reference string, epoch uint64) (File, error) {
 	target, err := parseReference(reference)
 	if err != nil {
 		return File{}, err
 	}
-	if confirmedAt := c.epochs.confirmedAt.Load(); confirmedAt != nil && time.Since(*confirmedAt) < maxAge {
-		if file, ok := c.findCachedFile(target, epoch); ok {
-			return file, nil
-		}
-	}
-	return c.Resolve(ctx, reference, epoch)
+	resolved, err := c.resolveWithCache(ctx, lookup{target: target, epoch: epoch})
+	return resolved.file, err
 }
 
-func (c *Client) findCachedFile(target target, epoch uint64) (File, bool) {
-	if epoch == 0 || target.path == "" {
-		resolved, ok := c.resolveLocally(target)
-		return resolved.file, ok
+// resolveWithCache returns the file of request from the cache if it can, and otherwise from a server. Reads that
+// lack the same page, or a certificate, share one query, so a backlog of reads sends no backlog of lookups.
+func (c *Client) resolveWithCache(ctx context.Context, request lookup) (resolution, error) {
+	startedAt := time.Now()
+	for sharedCount := 0; ; sharedCount++ {
+		mode := c.freshness.startRead(startedAt)
+		key, isShared := certificateKey, true
+		if mode != renewal.Expired {
+			file, err := c.findCachedFile(request)
+			if err == nil {
+				file.IsUnconfirmed = mode == renewal.Marked
+				return resolution{file: file}, nil
+			}
+			missing, isMissing := errors.AsType[*manifest.MissingPageError](err)
+			if isShared = isMissing; isMissing {
+				key = missing.Hash
+			}
+		}
+		if !isShared || sharedCount == maxSharedLookupCount || ctx.Err() != nil {
+			return c.resolveRemotely(ctx, request)
+		}
+		done, finish := c.lookups.join(key)
+		if finish != nil {
+			request.onAnswer = finish
+			return c.resolveRemotely(ctx, request)
+		}
+		waitForTask(ctx, done)
 	}
-	header := &c.epochs.newest.Load().Header
-	entry, _, err := manifest.Tree{Root: header.ManifestRoot, Source: c.pages}.Lookup(target.path, epoch)
-	return newFile(entry), err == nil && epoch <= header.Epoch && entry.AvailabilityAt(epoch) == manifest.Readable
+}
+
+// findCachedFile returns the file of request in the checkpoint, whether or not that is fresh. The error is a
+// *[manifest.MissingPageError] if the cache cannot tell. Any other means that only a server's answer decides.
+func (c *Client) findCachedFile(request lookup) (File, error) {
+	path, epoch, header := request.target.path, request.epoch, &c.epochs.newest.Load().Header
+	if path == "" {
+		var isIndexed bool
+		if path, isIndexed = c.pages.findPath(request.target.digest); !isIndexed {
+			return File{}, &manifest.MissingPageError{Hash: request.target.digest.Hash}
+		}
+		epoch = 0
+	}
+	entry, isFound, err := manifest.Tree{Root: header.ManifestRoot, Source: c.pages}.Lookup(path, cmp.Or(epoch, manifest.NewestEpoch))
+	if err != nil {
+		return File{}, err
+	}
+	isLive := isFound && epoch <= header.Epoch && entry.IsLiveAt(cmp.Or(epoch, header.Epoch))
+	if !isLive || (request.target.path == "" && !request.target.digest.Matches(entry)) {
+		return File{}, ErrNotFound
+	}
+	return newFile(entry), nil
 }

@@ -145,9 +145,9 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 			lookup.Mirrors = all
 		}
 	}
-	if plan.excludedURL != "" {
-		all = slices.DeleteFunc(slices.Clone(l.seeds), func(seed download.Mirror) bool { return seed.URL == plan.excludedURL })
-		lookup.Mirrors, lookup.PreferredURL = all, ""
+	if plan.isSample {
+		lookup.Mirrors, lookup.PreferredURL = l.drawSample(all, plan.answerCount), ""
+		return lookup
 	}
 	lookup.ListOthers = func(context.Context) []download.Mirror {
 		if plan.isSettled != nil && plan.isSettled() {
@@ -158,13 +158,23 @@ func (l *serverList) planLookup(plan askPlan) download.Lookup {
 	return lookup
 }
 
-// areAllDown reports whether the last request or probe has failed at every server that a lookup could ask.
-func (l *serverList) areAllDown() bool {
-	all := l.seeds
-	if learned := l.learned.Load(); learned != nil {
-		all = learned.all
+// drawSample returns up to count distinct servers of all that are not down. Seeds and others alternate, since a
+// holder map may be false.
+func (l *serverList) drawSample(all []download.Mirror, count int) (sample []download.Mirror) {
+	groups := [][]download.Mirror{slices.Clone(l.seeds), slices.Clone(all[len(l.seeds):])}
+	for turn := 0; len(sample) < count && len(groups[0])+len(groups[1]) > 0; turn++ {
+		group := groups[turn%2]
+		if len(group) == 0 {
+			continue
+		}
+		index := rand.IntN(len(group))
+		drawn := group[index]
+		group[index], groups[turn%2] = group[len(group)-1], group[:len(group)-1]
+		if !l.downloader.IsDown(drawn.URL) && !slices.ContainsFunc(sample, func(other download.Mirror) bool { return other.URL == drawn.URL }) {
+			sample = append(sample, drawn)
+		}
 	}
-	return !slices.ContainsFunc(all, func(server download.Mirror) bool { return !l.downloader.IsDown(server.URL) })
+	return sample
 }
 
 func (l *serverList) isSeed(url string) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -127,4 +128,9 @@ func (m meshView) findServer(name string) (*audit.ServerStatus, error) {
 		return nil, fmt.Errorf("%w: server %q matches %d servers; give its full ID", ErrInvalidArgument, name, len(matches))
 	}
 	return matches[0], nil
+}
+
+// limitAttestations returns as many of attestations as an honest server of members can report.
+func limitAttestations(attestations []attestation.Signed, members *membership.Membership) []attestation.Signed {
+	return attestations[:min(len(attestations), (1+attestation.MaxPredecessorCount)*len(members.Servers))]
 }

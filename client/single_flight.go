@@ -5,40 +5,57 @@ import (
 	"sync"
 )
 
-// singleFlight lets one caller run a task while the others wait for it. Unlike x/sync/singleflight it
-// shares no result and starts no goroutine, so the task keeps its caller's context and owner.
-type singleFlight struct {
+// flightGroup lets one caller run the task of a key while the others wait for it. Unlike x/sync/singleflight
+// it shares no result and starts no goroutine, so the task keeps its caller's context and owner.
+type flightGroup struct {
 	mutex sync.Mutex
-	// done is nil while no task runs.
-	done chan struct{}
+	// running holds a channel for each task, which is closed when it ends.
+	running map[Hash]chan struct{}
 }
 
-// join returns a channel that is closed when the task ends. If finish is not nil, the caller runs
+// join returns a channel that is closed when the task of key ends. If finish is not nil, the caller runs
 // the task and then calls finish.
-func (f *singleFlight) join() (done <-chan struct{}, finish func()) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.done != nil {
-		return f.done, nil
+func (g *flightGroup) join(key Hash) (done <-chan struct{}, finish func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if done := g.running[key]; done != nil {
+		return done, nil
 	}
-	f.done = make(chan struct{})
-	return f.done, func() {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		close(f.done)
-		f.done = nil
+	if g.running == nil {
+		g.running = map[Hash]chan struct{}{}
+	}
+	started := make(chan struct{})
+	g.running[key] = started
+	return started, func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		close(started)
+		delete(g.running, key)
 	}
 }
 
-// waitOrStart waits until the running task or ctx ends. If none runs, the caller's task is that one, until it calls finish.
-func (f *singleFlight) waitOrStart(ctx context.Context) (finish func()) {
-	done, finish := f.join()
+// waitOrStart waits until the running task of key or ctx ends. If none runs, the caller's task is that one, until it calls finish.
+func (g *flightGroup) waitOrStart(ctx context.Context, key Hash) (finish func()) {
+	done, finish := g.join(key)
 	if finish != nil {
 		return finish
 	}
+	waitForTask(ctx, done)
+	return func() {}
+}
+
+func waitForTask(ctx context.Context, done <-chan struct{}) {
 	select {
 	case <-done:
 	case <-ctx.Done():
 	}
-	return func() {}
+}
+
+// singleFlight is a flightGroup with one task.
+type singleFlight struct{ group flightGroup }
+
+func (f *singleFlight) join() (done <-chan struct{}, finish func()) { return f.group.join(Hash{}) }
+
+func (f *singleFlight) waitOrStart(ctx context.Context) (finish func()) {
+	return f.group.waitOrStart(ctx, Hash{})
 }

@@ -41,7 +41,7 @@ func openDelayedClient(t *testing.T, delays delayedLocationsTransport) *Client {
 	t.Cleanup(func() { _ = c.Close() })
 	c.httpClient.Transport = delays
 	c.genesis.Policy.EpochInterval = time.Hour
-	c.epochs.confirmedAt.Store(new(time.Now().Add(time.Hour)))
+	c.freshness.state.RecordCertificate(time.Now(), time.Now().Add(time.Hour))
 	return c
 }
 

@@ -63,7 +63,7 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 			Archive: archive, Regions: regions, Logger: logger, Metrics: p.metrics, Guard: guard, RequiresHTTPS: certificates.TLS != nil,
 		})
 		settings.Selector = p.selector
-		archiveCatalog.MaxEpochAge = redirect.MaxEpochAge
+		archiveCatalog.UsesCache = true
 		routes.HandleFunc("GET /archive.json", p.selector.ServeArchiveFile)
 	}
 	p.server, err = gateway.New(settings)

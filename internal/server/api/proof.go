@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -54,7 +55,7 @@ func addFreshness(ctx context.Context, config Config, query protocol.Query, answ
 func selectWalk(query protocol.Query, proof *certifier.Proof, state *ledger.State) (protocol.Query, *certificate.Header) {
 	switch {
 	case proof == nil || proof.Header.Epoch <= query.Epoch:
-	case canReplaceCommits(proof, state):
+	case canReplaceCommits(proof, query.Epoch, state):
 		query.Root = query.SelectRoot(proof.Header)
 		return query, &proof.Header
 	default:
@@ -63,14 +64,16 @@ func selectWalk(query protocol.Query, proof *certifier.Proof, state *ledger.Stat
 	return query, nil
 }
 
-func canReplaceCommits(proof *certifier.Proof, state *ledger.State) bool {
-	return proof.Header.NextVoterSetHash == state.Header.NextVoterSetHash && protocol.CanReplaceCommits(proof.Certificate, len(state.Voters))
+// canReplaceCommits is false for a client of an earlier generation, whose header may be lost: it follows a recovery by the commits.
+func canReplaceCommits(proof *certifier.Proof, clientEpoch uint64, state *ledger.State) bool {
+	return membership.GetGeneration(clientEpoch) == membership.GetGeneration(proof.Header.Epoch) &&
+		proof.Header.NextVoterSetHash == state.Header.NextVoterSetHash && protocol.CanReplaceCommits(proof.Certificate, len(state.Voters))
 }
 
 // endChainAt returns chain, which leads from afterEpoch to state, for an answer at header. That is the header of
 // state or of proof. A new reader then receives and verifies one set of signatures, and not two.
 func endChainAt(chain certificate.Chain, header certificate.Header, afterEpoch uint64, proof *certifier.Proof, state *ledger.State) (_ *certificate.Chain, err error) {
-	if proof == nil || header != proof.Header || header.Epoch <= afterEpoch || !canReplaceCommits(proof, state) {
+	if proof == nil || header != proof.Header || header.Epoch <= afterEpoch || !canReplaceCommits(proof, afterEpoch, state) {
 		return &chain, nil
 	}
 	chain.Transitions = slices.DeleteFunc(chain.Transitions, func(later certificate.Transition) bool { return later.Certificate.Header.Epoch > header.Epoch })

@@ -22,9 +22,10 @@ import (
 
 // Client is a gateway.Catalog and a gateway.HolderReader that trusts no server.
 type Client struct {
-	// MaxEpochAge is how long Resolve may answer from the cache without looking for a newer epoch.
-	MaxEpochAge time.Duration
-	client      *client.Client
+	// UsesCache makes Resolve answer from the cache while a freshness certificate covers it. That saves a round
+	// trip, and shows a change only once its command has returned. Without it, each request asks a server.
+	UsesCache bool
+	client    *client.Client
 
 	// auditedSlot guards audited and auditedAt.
 	auditedSlot chan struct{}
@@ -37,22 +38,9 @@ func NewClient(archive *client.Client) *Client {
 	return &Client{client: archive, auditedSlot: make(chan struct{}, 1)}
 }
 
-// Resolve implements gateway.Catalog. It repeats a lookup during which a confirmation arrived, since that may be of a later epoch.
-func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (file gateway.File, err error) {
+// Resolve implements gateway.Catalog.
+func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
 	c.client.DiscoverServers()
-	for range 2 {
-		wasConfirmed := c.IsRecentlyConfirmed(ctx)
-		file, err = c.lookUpReference(ctx, reference)
-		isConfirmed := c.IsRecentlyConfirmed(ctx)
-		file.IsUnconfirmed = !wasConfirmed || !isConfirmed
-		if err != nil || wasConfirmed || !isConfirmed {
-			break
-		}
-	}
-	return file, err
-}
-
-func (c *Client) lookUpReference(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
 	text, epoch := reference.Path, reference.Epoch
 	if (strings.HasPrefix(text, "blake3:") || strings.HasPrefix(text, "sha256:")) && !strings.Contains(text, "/") {
 		text = "/" + text // The client would read this top-level name as a hash.
@@ -67,12 +55,16 @@ func (c *Client) lookUpReference(ctx context.Context, reference gateway.Referenc
 	case epoch == gateway.LatestEpoch:
 		epoch = 0
 	}
-	file, err := c.client.ResolveCached(ctx, text, epoch, c.MaxEpochAge)
+	resolve := c.client.Resolve
+	if c.UsesCache {
+		resolve = c.client.ResolveCached
+	}
+	file, err := resolve(ctx, text, epoch)
 	if err == nil && file.RetiredEpoch != 0 {
 		err = &client.RetiredError{File: file}
 	}
 	if reference.Kind == gateway.ByPath && (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)) {
-		// The miss has confirmed the checkpoint for a directory of that name too.
+		// The certificate of the miss covers a directory of that name too.
 		for _, listError := range c.client.List(ctx, reference.Path, client.ListOptions{Epoch: cmp.Or(epoch, c.client.Epoch().Number)}) {
 			if listError == nil {
 				return gateway.File{}, fmt.Errorf("path=%q %w", reference.Path, gateway.ErrIsDirectory)
@@ -81,7 +73,9 @@ func (c *Client) lookUpReference(ctx context.Context, reference gateway.Referenc
 			}
 		}
 	}
-	return convertClientFile(file), translateError(err)
+	converted := convertClientFile(file)
+	converted.IsUnconfirmed = file.IsUnconfirmed
+	return converted, translateError(err)
 }
 
 func convertClientFile(file client.File) gateway.File {

@@ -18,7 +18,7 @@ func BenchmarkVerifiedRead(b *testing.B) {
 			server := startServer(b, catalog)
 			downloader := download.New(download.Options{HedgeDelay: time.Second})
 			defer downloader.Close()
-			request := download.Request{Object: publish(catalog, "f", generateData(size), server), Path: "f", Mirrors: []download.Mirror{server.Mirror}}
+			request := download.Request{Object: publish(catalog, "f", generateData(size), server), Mirrors: []download.Mirror{server.Mirror}}
 			b.SetBytes(int64(size))
 			b.ReportAllocs()
 			for b.Loop() {

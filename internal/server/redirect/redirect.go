@@ -26,9 +26,6 @@ import (
 )
 
 const (
-	epochRefreshInterval = 500 * time.Millisecond
-	// MaxEpochAge is how long cached paths may be used after the last search for a newer epoch.
-	MaxEpochAge = 2 * time.Second
 	// viewLifetime ends the redirects of a host that cannot learn of exclusions.
 	viewLifetime        = time.Minute
 	archiveFileLifetime = 5 * time.Minute
@@ -80,18 +77,13 @@ func New(config Config) *Selector {
 	return s
 }
 
-// Run follows the archive's epochs and the mirrors' states until ctx ends. It fails only if
+// Run follows the mirrors' states until ctx ends. It fails only if
 // Config.Regions names a region that the archive lacks at the start.
 func (s *Selector) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	workers.Go(func() {
-		for wakeup.Sleep(ctx, epochRefreshInterval) == nil {
-			_, _ = s.config.Archive.Refresh(ctx) // After MaxEpochAge, each request asks a server and reports the error.
-		}
-	})
 	var archiveFileAt time.Time
 	for delay := time.Duration(0); wakeup.Sleep(ctx, delay) == nil; {
 		audited, err := fetchWithTimeout(ctx, s.config.Logger, s.config.Archive.FetchAuditedMap)

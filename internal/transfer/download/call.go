@@ -12,8 +12,8 @@ import (
 // Call is one request to one mirror. It reports its progress to the scheduler.
 type Call struct {
 	Mirror *Mirror
-	// IsUnconfirmed and IsIsolated mean that the last answer had protocol.UnconfirmedHeader and protocol.IsolatedHeader.
-	IsUnconfirmed, IsIsolated bool
+	// The caller sets IsUnconfirmed if the answer lacks the freshness certificate that it asked for.
+	IsUnconfirmed bool
 
 	downloader *Downloader
 	// attempt is nil for a request that the scheduler has not chosen.
@@ -71,7 +71,6 @@ func (c *Call) readAnswer(header responseHeader, body io.Reader, maxBytes int64)
 		refusal.Text = readErrorText(body)
 		return nil, refusal
 	}
-	c.IsUnconfirmed, c.IsIsolated = header.IsUnconfirmed, header.isIsolated
 	return readBody(&countedBody{body, c}, header.contentLength, maxBytes)
 }
 

@@ -181,8 +181,8 @@ func TestStaleClaimNeedsANewerEpoch(t *testing.T) {
 		object := newTestObject(size)
 		mirror := object.startMirror(t, sendStatus(http.StatusConflict, EpochHeader, "9"))
 		for epoch, expected := range map[uint64]bool{8: true, 9: false} {
-			request := Request{Object: object.Object, Path: "a b&c", Epoch: epoch, Mirrors: []Mirror{mirror.Mirror}}
-			_, err := newTestDownloader(t, Options{}).Read(t.Context(), request, io.Discard)
+			query := ObjectQuery{Object: object.Object, Span: content.Span{Length: object.Size}, Path: "a b&c", Epoch: epoch}
+			err := newTestDownloader(t, Options{}).Probe(t.Context(), mirror.Mirror, query, false)
 			if stale, ok := errors.AsType[*StaleError](err); ok != expected || ok && stale.Epoch != 9 {
 				t.Errorf("size=%d epoch=%d: error = %v, expected stale=%v", size, epoch, err, expected)
 			}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -120,20 +119,13 @@ func (e *Error) Unwrap() error {
 	return ErrUnavailable
 }
 
-// StaleError reports a mirror's unauthenticated claim that Request.Path changed
-// by Epoch. No byte has been written. The caller resolves the path again, and
-// reads without Request.Path if the claim is false.
+// StaleError reports a mirror's unauthenticated claim that the path of a probe changed by Epoch.
 type StaleError struct {
 	Mirror Mirror
 	Epoch  uint64
-	// IsUnconfirmed means that the mirror claims only that it cannot rule out such a change.
-	IsUnconfirmed bool
 }
 
 func (e *StaleError) Error() string {
-	if e.IsUnconfirmed {
-		return fmt.Sprintf("%v: mirror %s cannot confirm that epoch=%d is the newest", ErrStale, e.Mirror.URL, e.Epoch)
-	}
 	return fmt.Sprintf("%v: mirror %s reports that the path changed by epoch=%d", ErrStale, e.Mirror.URL, e.Epoch)
 }
 
@@ -196,7 +188,7 @@ func classifyError(err error) schedule.Result {
 		result.Outcome = schedule.Invalid
 	case isRefusal:
 		result.Outcome, result.RetryAfter = refusal.classify(), refusal.retryAfter
-	case errors.Is(err, ErrStale), errors.Is(err, syscall.EMFILE):
+	case errors.Is(err, syscall.EMFILE):
 		result.Outcome = schedule.Absent
 	case isTimeout(err):
 		result.Outcome = schedule.TimedOut
@@ -223,9 +215,3 @@ func (e *wrongBytesError) Error() string {
 }
 
 func (e *wrongBytesError) Unwrap() error { return ErrVerification }
-
-// IsUnconfirmedRefusal reports whether err is the 503 of a server that cannot rule out a later epoch than its own.
-func IsUnconfirmedRefusal(err error) bool {
-	refusal, ok := errors.AsType[*StatusError](err)
-	return ok && refusal.Status == http.StatusServiceUnavailable && strings.Contains(refusal.Text, protocol.UnconfirmedText)
-}

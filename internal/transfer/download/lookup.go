@@ -56,7 +56,7 @@ func Ask[T any](ctx context.Context, d *Downloader, lookup Lookup, send func(con
 			if neededCount.Load() > 0 {
 				neededCount.Store(int64(accept(value)))
 			}
-			return schedule.Result{}
+			return schedule.Result{IsUnconfirmed: call.IsUnconfirmed}
 		},
 	}
 	if lookup.ListOthers != nil {

@@ -23,7 +23,6 @@ type piece struct {
 
 	// The Downloader's mutex guards these while fetch runs.
 	responses       []*spanResponse
-	staleClaim      error
 	isCalledRetired bool
 }
 
@@ -57,15 +56,11 @@ func (p *piece) release() {
 	}
 }
 
-// buildQuery confirms the path only before the read's first byte: a read in progress completes.
 func (p *piece) buildQuery(attempt *schedule.Attempt) ObjectQuery {
 	r := p.read
 	query := ObjectQuery{
 		Object: r.Object, Span: content.Span{Offset: p.span.Offset + attempt.Offset, Length: p.span.Length - attempt.Offset},
 		MaxWait: attempt.MaxWait, SpreadWidth: attempt.CopyCount, Region: attempt.Region, ReadBytes: attempt.ReadBytes,
-	}
-	if query.Span.Offset <= r.Offset {
-		query.Path, query.Epoch, query.RequiresConfirmation = r.Path, r.Epoch, r.RequiresConfirmation
 	}
 	if options := &r.downloader.options; r.IsRepair && options.AuditKey != nil {
 		query.MaxWait = 0
@@ -97,9 +92,6 @@ func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if errors.Is(err, ErrStale) {
-		p.staleClaim = err
-	}
 	p.isCalledRetired = p.isCalledRetired || errors.Is(err, ErrRetired)
 	return classifyError(err)
 }
@@ -108,7 +100,7 @@ func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
 func (p *piece) handleStep(state schedule.State) error {
 	d := p.read.downloader
 	d.mutex.Lock()
-	staleClaim, isCalledRetired, verifiedEnd := p.staleClaim, p.isCalledRetired, p.span.Offset
+	isCalledRetired, verifiedEnd := p.isCalledRetired, p.span.Offset
 	for _, response := range p.responses {
 		verifiedEnd = max(verifiedEnd, response.query.Span.Offset+response.verifiedBytes)
 	}
@@ -118,8 +110,6 @@ func (p *piece) handleStep(state schedule.State) error {
 		p.read.OnProgress()
 	}
 	switch {
-	case staleClaim != nil && p.writtenEnd == p.span.Offset:
-		return staleClaim
 	case isCalledRetired && p.read.StopsAtRetirement && state == schedule.Waiting:
 		return errStopped
 	case p.output != nil && verifiedEnd-p.writtenEnd >= p.outputBytes:

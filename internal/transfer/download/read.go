@@ -2,7 +2,6 @@ package download
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -44,14 +43,7 @@ type Request struct {
 	Object content.Object
 	Offset int64
 	// Length is the number of bytes. Zero or less means up to the end.
-	Length int64
-	// Path, if set, asks the mirror to confirm that the path still names Object.
-	// A mirror with an epoch above Epoch that disagrees causes a *StaleError.
-	Path string
-	// RequiresConfirmation makes a mirror that cannot rule out a later epoch than its own cause a *StaleError.
-	RequiresConfirmation bool
-	// Epoch is the epoch at which Path was resolved.
-	Epoch   uint64
+	Length  int64
 	Mirrors []Mirror
 	// Relay, if set, carries Object. Its mirror is asked first.
 	Relay *Relay
@@ -73,8 +65,6 @@ type Result struct {
 	ByteCount int64
 	// Mirror delivered the first bytes.
 	Mirror Mirror
-	// Epoch is the epoch that Mirror reported. It is not authenticated.
-	Epoch uint64
 }
 
 // read is the state of one call of Read.
@@ -136,9 +126,7 @@ func (d *Downloader) Read(ctx context.Context, request Request, output io.Writer
 		return Result{}, err
 	}
 	defer finish()
-	if r.Object.Size == 0 {
-		err = r.confirmEmptyFile()
-	} else if r.Length > 0 {
+	if r.Length > 0 {
 		err = r.readPieces()
 	}
 	return r.result, err
@@ -174,7 +162,7 @@ func (d *Downloader) ReadWithProof(ctx context.Context, request Request, output 
 func (r *read) writeGroups(source *spanResponse, offset int64, groups []byte) error {
 	groups = groups[max(r.Offset-offset, 0):min(int64(len(groups)), r.Offset+r.Length-offset)]
 	if r.result.ByteCount == 0 {
-		r.result.Mirror, r.result.Epoch = *source.call.Mirror, source.epoch
+		r.result.Mirror = *source.call.Mirror
 	}
 	count, err := r.output.Write(groups)
 	r.result.ByteCount += int64(count)
@@ -237,17 +225,6 @@ func (r *read) writePiece(ctx context.Context, current readAhead) (err error) {
 		return err
 	}
 	return current.writeVerified(r.writeGroups)
-}
-
-// confirmEmptyFile asks a mirror only whether an empty file is still current. The manifest alone
-// determines its bytes, so an unreachable mirror is not an error.
-func (r *read) confirmEmptyFile() error {
-	r.Locator = nil
-	err := r.newPiece(0).fetch(r.ctx)
-	if errors.Is(err, ErrUnavailable) || errors.Is(err, ErrVerification) {
-		return nil
-	}
-	return err
 }
 
 // locate returns the Locator's answer for key, which the read's pieces share.

@@ -29,7 +29,6 @@ type responseHeader struct {
 	epoch      uint64
 	retryAfter time.Duration
 	hasLoad    bool
-	isIsolated bool
 	// location is set for status 307.
 	location string
 }
@@ -48,8 +47,6 @@ func (h *responseHeader) parseFields(getField func(name string) string) {
 	loadText := getField(LoadHeader)
 	load := ParseLoad(loadText)
 	h.Load, h.hasLoad = schedule.Load{Wait: min(load.Wait, maxReportedWait), FreeRate: load.FreeBytesPerSecond}, loadText != ""
-	h.IsUnconfirmed = getField(protocol.UnconfirmedHeader) != ""
-	h.isIsolated = getField(protocol.IsolatedHeader) != ""
 	h.IsFetching = getField(FetchingHeader) != ""
 	if h.status == http.StatusTemporaryRedirect {
 		h.location = getField("Location")

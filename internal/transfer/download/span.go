@@ -20,7 +20,6 @@ type spanResponse struct {
 	wakeBytes int64
 
 	proof, buffer *buffer
-	epoch         uint64
 	// verifiedBytes is the length of the verified prefix of buffer. The Downloader's mutex guards it.
 	// Once it is positive, that mutex guards buffer too, and the other fields no longer change.
 	verifiedBytes int64
@@ -34,15 +33,11 @@ func (s *spanResponse) release() {
 
 // readResponse implements consumer.
 func (s *spanResponse) readResponse(header responseHeader, body io.Reader) error {
-	s.epoch = header.epoch
 	if header.status == http.StatusConflict && s.query.Path != "" && header.epoch > s.query.Epoch {
 		return &StaleError{Mirror: *s.call.Mirror, Epoch: header.epoch}
 	}
 	if header.status != http.StatusOK {
 		return header.describeRefusal()
-	}
-	if header.IsUnconfirmed && s.query.RequiresConfirmation {
-		return &StaleError{Mirror: *s.call.Mirror, Epoch: header.epoch, IsUnconfirmed: true}
 	}
 	object, span := s.query.Object, s.query.Span
 	if span.Length == 0 {

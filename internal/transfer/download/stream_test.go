@@ -24,22 +24,11 @@ func TestReadContinuesAfterAMirrorFailsMidSegment(t *testing.T) {
 		_, _ = writer.Write(body[:len(body)/2])
 		<-request.Context().Done()
 	}
-	// It has a newer epoch, in which the path has changed.
-	sendUnlessPath := func(writer http.ResponseWriter, request *http.Request, body []byte) {
-		if request.URL.Query().Has("path") {
-			sendStatus(http.StatusConflict, EpochHeader, "9")(writer, request, body)
-		} else {
-			sendBody(writer, request, body)
-		}
-	}
 	for _, fault := range []behavior{flipLastByte, truncateBody, sendHalf} {
-		mirrors := []Mirror{object.startMirror(t, fault).Mirror, object.startMirror(t, sendUnlessPath).asUnverified()}
+		mirrors := []Mirror{object.startMirror(t, fault).Mirror, object.startMirror(t, sendBody).asUnverified()}
 		var output bytes.Buffer
-		request := Request{Object: object.Object, Offset: 100, Path: "f", Mirrors: mirrors}
+		request := Request{Object: object.Object, Offset: 100, Mirrors: mirrors}
 		result, err := newTestDownloader(t, Options{}).Read(t.Context(), request, &output)
-		if errors.Is(err, ErrStale) && output.Len() == 0 {
-			continue // The hedge answered before the first mirror did.
-		}
 		if err != nil || result.ByteCount != object.Size-100 || !bytes.Equal(output.Bytes(), object.data[100:]) {
 			t.Errorf("Read = %d bytes, %v; expected each byte once", output.Len(), err)
 		}

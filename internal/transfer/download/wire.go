@@ -29,11 +29,9 @@ type ObjectQuery struct {
 	// Object.SHA256 is not transmitted.
 	Object content.Object
 	Span   content.Span
-	// Path, if set, is to be confirmed by a server whose epoch is above Epoch.
+	// Path, if set, is to be confirmed by a server whose epoch is above Epoch. Only an auditor sets it.
 	Path  string
 	Epoch uint64
-	// RequiresConfirmation is that of [Request]. It is not transmitted.
-	RequiresConfirmation bool
 	// SpreadWidth, if not 0, is the number of servers among which the reader chose
 	// this one. It asks a server that is not a holder to cache the span.
 	SpreadWidth int

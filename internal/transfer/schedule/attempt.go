@@ -32,6 +32,8 @@ type Result struct {
 	RetryAfter time.Duration
 	// IsDisconnect means that a connection was reset or closed early, which a healthy server's can be too.
 	IsDisconnect bool
+	// IsUnconfirmed means that the answer to a lookup lacks the freshness certificate that it asked for.
+	IsUnconfirmed bool
 	// Err is nil only if Outcome is Delivered.
 	Err error
 }
@@ -43,8 +45,6 @@ type Header struct {
 	IsFetching bool
 	// IsRelayed means that the response began before the attempt, as the answer to a lookup.
 	IsRelayed bool
-	// IsUnconfirmed means that the server has no recent confirmation of its epoch.
-	IsUnconfirmed bool
 	// CopyCount is the number of caches in the reader's region that should share the piece.
 	CopyCount int
 }
@@ -124,9 +124,6 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 		s.distances.recordLatency(source, a.sentAt, now)
 	}
 	source.respondedAt, source.failure = now, nil
-	if header.IsUnconfirmed {
-		source.unconfirmedUntil = now.Add(unconfirmedDuration)
-	}
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
 	a.respondedAt, a.progressAt, a.load, a.isFetching, a.isRacing = now, now, header.Load, header.IsFetching, false
 	a.reduceShare(now)
@@ -208,6 +205,9 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	target.err, target.isExhausted = result.Err, true
 	if result.Outcome == Delivered {
 		source.failure = nil
+		if result.IsUnconfirmed {
+			source.unconfirmedUntil = now.Add(unconfirmedDuration)
+		}
 		if !j.task.MayRelay { // The rest of that response may still fail.
 			source.failureCount, source.incompleteCount = 0, 0
 		}

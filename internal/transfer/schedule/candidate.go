@@ -103,7 +103,7 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 			option.tier = distrustedTier
 		}
 		if option.tier != searchedTier {
-			option.isUnconfirmed = now.Before(next.server.unconfirmedUntil)
+			option.isUnconfirmed = j.isLookup() && now.Before(next.server.unconfirmedUntil)
 			option.finishTime = j.predictFinishTime(now, next)
 			option.cost = option.finishTime + next.server.predictDelayOfOthers(now, j.countRemainingBytes())/otherReadersDivisor
 		}

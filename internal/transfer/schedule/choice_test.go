@@ -124,12 +124,12 @@ func TestServerThatMarkedAResponseIsTheLastOfItsTier(t *testing.T) {
 	f.measure(testRoundTrip, near)
 	f.measure(10*testRoundTrip, far)
 	for index, expected := range []Mirror{near, far, near} {
-		job, step := f.startJob(newPieceTask(1), []Mirror{near, far})
+		job, step := f.startJob(Task{}, []Mirror{near, far})
 		if actual := step.Start[0].Mirror.URL; actual != expected.URL {
-			t.Errorf("read %d asks %s, expected %s", index, actual, expected.URL)
+			t.Errorf("lookup %d asks %s, expected %s", index, actual, expected.URL)
 		}
 		f.advance(testRoundTrip)
-		step.Start[0].RecordHeader(f.now, Header{IsUnconfirmed: expected.URL == near.URL, IsRelayed: true})
+		step.Start[0].Finish(f.now, Result{IsUnconfirmed: expected.URL == near.URL})
 		job.Close(f.now)
 		f.advance(unconfirmedDuration / 2)
 	}

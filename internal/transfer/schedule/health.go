@@ -14,8 +14,7 @@ const (
 	maxFailureBackoff = time.Minute
 	// distrustDuration is how long a server that failed a verification is asked last.
 	distrustDuration = 10 * time.Minute
-	// unconfirmedDuration is how long a server that has marked a response as unconfirmed is the last of its tier.
-	// Each such response costs the reader further lookups.
+	// unconfirmedDuration is how long a server without a freshness certificate is the last of its tier for lookups.
 	unconfirmedDuration = 10 * time.Second
 )
 

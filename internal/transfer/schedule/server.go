@@ -65,7 +65,7 @@ type server struct {
 	incompleteCount int
 	incompleteAt    time.Time
 	distrustedUntil time.Time
-	// unconfirmedUntil is unconfirmedDuration after its last response with [Header.IsUnconfirmed].
+	// unconfirmedUntil is unconfirmedDuration after its last result with [Result.IsUnconfirmed].
 	unconfirmedUntil time.Time
 }
 

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/renewal"
+)
+
+const (
+	// maxCertificateWait bounds the wait for a certificate of a request that can go on without one. It includes
+	// a new connection to a distant server, and the second for which a server without readers may hold its answer.
+	maxCertificateWait = 2 * time.Second
+	// searchedServerCount servers are asked at once for a certificate, before a request fails for lack of one.
+	searchedServerCount = 8
+)
+
+// certificateKey is the key in Client.lookups of the one query that replaces an expired certificate.
+var certificateKey Hash
+
+// freshnessKeeper runs the requests that a [renewal.State] decides on. Only its queries ask for
+// certificates. Each of those makes commands wait, so a command sends none.
+type freshnessKeeper struct {
+	client        *Client
+	onUnconfirmed func(Epoch)
+	search        singleFlight
+
+	mutex sync.Mutex
+	state renewal.State
+}
+
+// useState calls use with exclusive access to the state.
+func (k *freshnessKeeper) useState(use func(state *renewal.State)) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	use(&k.state)
+}
+
+// startRead returns the mode of a read that began at startedAt, and starts a renewal if one is due.
+// The mode applies to a checkpoint that the caller loads afterwards.
+func (k *freshnessKeeper) startRead(startedAt time.Time) (mode renewal.Mode) {
+	var isStarted, isRetry bool
+	k.useState(func(state *renewal.State) {
+		mode = state.GetMode(startedAt)
+		isStarted, isRetry = state.StartRenewal(time.Now())
+	})
+	if isStarted {
+		k.client.startBackground(func(ctx context.Context) { k.renewCertificate(ctx, isRetry) })
+	}
+	return mode
+}
+
+// renewCertificate sends one query, whose answer also brings the pages that a new epoch has changed.
+func (k *freshnessKeeper) renewCertificate(ctx context.Context, isRetry bool) {
+	if _, finish := k.client.lookups.join(certificateKey); finish != nil {
+		defer finish()
+	}
+	pending := k.prepareQuery(protocol.Query{Fresh: true})
+	pending.plan = askPlan{isSmall: true, isRandom: isRetry}
+	_, _ = k.client.askPending(ctx, pending) // After a failure the certificate expires, and a read reports the cause.
+	k.useState(func(state *renewal.State) { state.FinishRenewal(time.Now()) })
+}
+
+// prepareQuery is [Client.prepareQuery] for a query whose answer should be fresh. It asks for a certificate unless c has one.
+func (k *freshnessKeeper) prepareQuery(query protocol.Query) *pendingQuery {
+	c := k.client
+	isCovered := k.startRead(time.Now()) == renewal.Valid
+	query.Fresh, query.WithChangedPages = query.Fresh || !isCovered, c.hasCachedRoot()
+	pending := c.prepareQuery(query, c.checkpoint(), nil)
+	pending.isCovered = isCovered
+	return pending
+}
+
+// createNonce returns the nonce of a query that asks for a certificate. It is zero while the clock accepts certificates.
+func (k *freshnessKeeper) createNonce() (nonce Hash) {
+	k.useState(func(state *renewal.State) {
+		if state.NeedsNonce(time.Now()) {
+			nonce = freshness.NewNonce()
+		}
+	})
+	return nonce
+}
+
+// acceptCertificate returns nil if proof covers the answer to a query with nonce that was sent at sentAt.
+// The checkpoint must have reached the epoch of proof.
+func (k *freshnessKeeper) acceptCertificate(proof *freshness.Certificate, nonce Hash, sentAt time.Time) error {
+	now := time.Now()
+	validUntil, err := renewal.ComputeValidity(*proof, nonce, sentAt, now)
+	k.useState(func(state *renewal.State) {
+		if err == nil {
+			state.RecordCertificate(now, validUntil)
+		} else if errors.Is(err, freshness.ErrClock) {
+			state.RecordClockRejection(now)
+		}
+	})
+	return err
+}
+
+// recordMark takes a result that no certificate covers.
+func (k *freshnessKeeper) recordMark() {
+	var isFirst bool
+	k.useState(func(state *renewal.State) { isFirst = state.RecordMark(time.Now()) })
+	if isFirst && k.onUnconfirmed != nil {
+		k.onUnconfirmed(k.client.Epoch())
+	}
+}
+
+func (k *freshnessKeeper) isValid() (isValid bool) {
+	k.useState(func(state *renewal.State) { isValid = state.GetMode(time.Now()) == renewal.Valid })
+	return isValid
+}
+
+func (k *freshnessKeeper) isMarked() (isMarked bool) {
+	k.useState(func(state *renewal.State) { isMarked = state.IsMarked() })
+	return isMarked
+}
+
+// searchCertificate follows a marked answer that the caller cannot use. It reports whether a server in another
+// part of the mesh has a certificate, to whose epoch the checkpoint has then advanced.
+func (k *freshnessKeeper) searchCertificate(ctx context.Context) (isFound bool) {
+	c, startedAt := k.client, time.Now()
+	defer k.search.waitOrStart(ctx)()
+	var isStarted bool
+	k.useState(func(state *renewal.State) {
+		isFound = state.GetMode(startedAt) == renewal.Valid
+		isStarted = !isFound && state.StartSearch(time.Now())
+	})
+	if !isStarted {
+		return isFound
+	}
+	if len(c.servers.seeds) < searchedServerCount {
+		c.discoverServers(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxCertificateWait)
+	defer cancel()
+	pending, neededCount := k.prepareQuery(protocol.Query{Fresh: true}), searchedServerCount
+	call := func(ctx context.Context, target *server) (*view, error) { return c.sendQuery(ctx, target, pending) }
+	_ = collectAnswers(ctx, c.servers, askPlan{answerCount: neededCount, isSample: true}, call, func(next *view) int { // The caller has the marked answer.
+		neededCount--
+		if isFound = next.isFresh; isFound {
+			return 0
+		}
+		return neededCount
+	})
+	return isFound
+}
