@@ -32,11 +32,13 @@ type changeList struct {
 	entries []manifest.Entry
 	// maxCount is the length of entries beyond which the list is incomplete.
 	maxCount int
+	// mayHaveDiscarded is false if every operation that left a stage was committed.
+	mayHaveDiscarded bool
 }
 
 func newChangeList(l *Ledger, update *indexUpdate, pages manifest.PageSource) *changeList {
 	indexedCount := int(update.base.FileCount + update.base.StagedCount)
-	return &changeList{ledger: l, update: update, pages: pages, maxCount: min(l.maxIncrementalEntryCount, max(minIncrementalEntryCount, indexedCount/rebuildSpeedup))}
+	return &changeList{ledger: l, update: update, pages: pages, mayHaveDiscarded: true, maxCount: min(l.maxIncrementalEntryCount, max(minIncrementalEntryCount, indexedCount/rebuildSpeedup))}
 }
 
 // listResultChanges returns the changes of result, whose new pages are not yet stored.
@@ -45,6 +47,8 @@ func listResultChanges(l *Ledger, update *indexUpdate, result *changeset.Result)
 	added.Add(result.NewPages...)
 	changes := newChangeList(l, update, layeredPages{added, l.pages})
 	if result.EndsStage {
+		// The end of a stage that changes the manifest is a commit, unless the stage has expired beside other changes.
+		changes.mayHaveDiscarded = len(result.Entries) > 0 || update.base.ManifestRoot == update.target.ManifestRoot
 		return changes, changes.addAll()
 	}
 	changes.entries, changes.maxCount = slices.Clip(result.Entries), math.MaxInt // The size of a set bounds them.
@@ -77,7 +81,7 @@ func (c *changeList) addStaged() error {
 		return nil
 	}
 	tree, table := manifest.Tree{Root: target.ManifestRoot, Source: c.pages}, manifest.Table{Root: target.TableRoot, Source: c.pages}
-	if err := scanStagedEntries(table, base.Epoch, c.addEntry); err != nil {
+	if err := scanStagedEntries(table, base.Epoch, c.addEntry); err != nil || !(c.isComplete() || c.mayHaveDiscarded) {
 		return err
 	}
 	var discarded []indexRecord

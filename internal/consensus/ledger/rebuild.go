@@ -53,13 +53,13 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 	byID := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-id"))
 	defer byID.close()
 	var buffer []byte
-	tree := manifest.Tree{Root: update.target.ManifestRoot, Source: l.pages.stored}
+	tree := manifest.Tree{Root: update.target.ManifestRoot, Source: manifest.NewReadAhead(l.pages.stored)}
 	addEntry := func(entry manifest.Entry) bool {
 		buffer = appendSortRecord(buffer[:0], entry)
 		byID.add(buffer)
 		return ctx.Err() == nil
 	}
-	table := manifest.Table{Root: update.target.TableRoot, Source: l.pages.stored}
+	table := manifest.Table{Root: update.target.TableRoot, Source: manifest.NewReadAhead(l.pages.stored)}
 	err := cmp.Or(tree.Scan("", manifest.Key{}, addEntry), scanStagedEntries(table, 0, addEntry), ctx.Err())
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -102,6 +103,13 @@ func TestInvalidCommitIsRejected(t *testing.T) {
 			commit := l.SignStageChange(changeset.StageChange{Action: changeset.StageCommit, Name: "name", Contents: hasher.Sum()})
 			test.later(l)
 			requireRejection(t, l.CheckChange(commit), test.expected)
+			proposal, err := l.BuildProposal([]changeset.Change{commit, l.Sign(add("other"))}, time.Now())
+			if err != nil || len(proposal.Set) != 1 || proposal.Header.FileCount != l.Current().Header.FileCount+1 {
+				t.Fatalf("proposal=%+v err=%v, expected only the other change", proposal, err)
+			}
+			requireRejection(t, proposal.Rejections[commit.Hash()], test.expected)
+			proposal.Header.ChangeSetHash = changeset.Set{commit}.Hash()
+			requireRejection(t, l.CheckProposal(proposal.Header, changeset.Set{commit}), test.expected)
 		})
 	}
 }
@@ -286,15 +294,17 @@ func measureStep(b *testing.B, name string, step func()) {
 	b.ReportMetric(float64(<-peak>>20), name+"-MiB")
 }
 
-// BenchmarkCommitOfAMillionFiles adds a million files in one epoch, and replaces them in another. Run it with -benchtime 1x.
-func BenchmarkCommitOfAMillionFiles(b *testing.B) {
+var benchmarkFileCount = flag.Int("staged-files", 1_000_000, "files of BenchmarkCommitOfAStage")
+
+// BenchmarkCommitOfAStage adds files in one epoch, and replaces them in another. Run it with -benchtime 1x.
+func BenchmarkCommitOfAStage(b *testing.B) {
 	open := func() *ledgertest.Ledger {
 		return ledgertest.OpenDirectory(b, archive, filepath.Join(b.TempDir(), "ledger"), ledger.Options{})
 	}
 	proposer, voter, follower, importer := open(), open(), open(), open()
 	for _, version := range []string{"add", "replace"} {
 		b.Run(version, func(b *testing.B) {
-			commit := proposer.SignStageChange(proposer.Stage("name", listPuts(proposer, version, 1_000_000)...))
+			commit := proposer.SignStageChange(proposer.Stage("name", listPuts(proposer, version, *benchmarkFileCount)...))
 			for _, target := range []*ledgertest.Ledger{voter, follower, importer} {
 				requireNoError(b, importFrom(b.Context(), target.Ledger, proposer.Ledger, fetchFrom(proposer.Ledger)))
 			}

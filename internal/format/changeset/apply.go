@@ -73,8 +73,11 @@ func (s State) Check(change Change) error {
 	if change.Files == nil {
 		return s.newSelection().addMembership(change)
 	}
-	_, err := s.newSelection().addFiles(change.Files)
-	return err
+	selected := s.newSelection()
+	if _, err := selected.addFiles(change.Files); err != nil || selected.judge == nil {
+		return err
+	}
+	return (&stageEnd{id: selected.judge.id, judge: selected.judge}).visitChunks(s, func(stageChunk) error { return nil })
 }
 
 // Build selects the next epoch's set from pending. Where changes conflict or do not fit, the
@@ -173,7 +176,7 @@ type writeSet struct {
 func (w *writeSet) addPublication(state State, change *FileChange, publication Publication) error {
 	switch signer, stage := change.Publication.Signer, publication.Stage; {
 	case stage.endsStage():
-		w.stageEnd = &stageEnd{StageID{signer, stage.Name}, stage.Action == StageCommit}
+		w.stageEnd = &stageEnd{id: StageID{signer, stage.Name}, isCommit: stage.Action == StageCommit}
 	case stage != nil:
 		w.batches = append(w.batches, stagedBatch{StageID{signer, stage.Name}, publication})
 	default:
@@ -202,6 +205,8 @@ type selection struct {
 	hasPublication map[signing.Hash]bool
 	// hasRow is by the key of each tag and merged header.
 	hasRow map[string]bool
+	// judge is that of the last publication, if it is a commit.
+	judge *commitJudge
 }
 
 func (s State) newSelection() *selection {
@@ -224,10 +229,8 @@ func (s *selection) addFiles(change *FileChange) (Publication, error) {
 	if publication.Stage.endsStage() && len(s.accepted) > 0 {
 		return Publication{}, newRejection(CodeDeferred, "", "the end of a stage must be the only change of its set")
 	}
-	if publication.Stage != nil && publication.Stage.Action == StageCommit {
-		if err := checkCommit(s.state, change, publication.Stage); err != nil {
-			return Publication{}, err
-		}
+	if s.judge, err = newCommitJudge(s.state, change, publication); err != nil {
+		return Publication{}, err
 	}
 	if err := s.preconditions.checkPublication(publication); err != nil {
 		return Publication{}, err
@@ -297,7 +300,17 @@ func (s State) build(candidates []candidate, unixMilli int64, pendingEditor *mem
 		}
 		members = append(members, member)
 	}
+	end := selected.written.stageEnd
+	if end != nil {
+		end.judge = selected.judge
+	}
 	result, err := s.computeResult(members, selected.written, editor.Result(), unixMilli)
+	if rejection, ok := errors.AsType[*Rejection](err); ok && end != nil { // The set's only change is invalid, so the others get their turn.
+		others := slices.DeleteFunc(slices.Clone(candidates), func(other candidate) bool { return other.hash == members[0].hash })
+		if result, rejections, err = s.build(others, unixMilli, pendingEditor); err == nil {
+			rejections[members[0].hash] = rejection
+		}
+	}
 	return result, rejections, err
 }
 

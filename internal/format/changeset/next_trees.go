@@ -1,7 +1,10 @@
 package changeset
 
 import (
+	"cmp"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -53,11 +56,11 @@ func (n *nextTrees) update(entries []manifest.Entry, rows []manifest.Row) error 
 			entry.AddedUnix = n.unixMilli / 1000
 		}
 	}
+	var tableUpdate errgroup.Group
+	var tableDelta manifest.Delta
+	tableUpdate.Go(func() (err error) { tableDelta, err = n.table.Update(rows); return err })
 	delta, err := n.tree.Update(entries)
-	if err != nil {
-		return err
-	}
-	tableDelta, err := n.table.Update(rows)
+	err = cmp.Or(tableUpdate.Wait(), err)
 	n.tree.Root, n.table.Root, n.summary = delta.Root, tableDelta.Root, delta.Summary
 	n.newPages = slices.Concat(delta.NewPages, tableDelta.NewPages)
 	n.obsoletePages = append(append(n.obsoletePages, delta.ObsoletePages...), tableDelta.ObsoletePages...)

@@ -1,13 +1,9 @@
 package changeset
 
 import (
-	"encoding/binary"
 	"fmt"
-	"hash"
 	"time"
 	"unicode/utf8"
-
-	"lukechampine.com/blake3"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -27,9 +23,6 @@ const (
 	// StagePrefix starts the key of the table row of each [Stage], and StagedOperationPrefix that of each of its operations.
 	StagePrefix           = "S"
 	StagedOperationPrefix = "s"
-
-	stagedPathOffset  = len(StagedOperationPrefix) + len(signing.Hash{})
-	stagedSuffixBytes = 9 // A NUL byte, which keeps the order of paths, and an epoch.
 )
 
 // StageAction selects what a [StageChange] does.
@@ -59,30 +52,6 @@ type StageChange struct {
 type StageContents struct {
 	OperationCount uint64       `cbor:"1,keyasint"`
 	Digest         signing.Hash `cbor:"2,keyasint"`
-}
-
-// StageHasher computes the [StageContents] of operations in ascending order of [Operation.PriorKey]. The zero value is usable.
-type StageHasher struct {
-	hasher         hash.Hash
-	operationCount uint64
-}
-
-// AddOperation appends operation.
-func (h *StageHasher) AddOperation(operation Operation) {
-	if h.hasher == nil {
-		h.hasher = blake3.New(len(signing.Hash{}), nil)
-		_, _ = h.hasher.Write([]byte("mirrormesh/stage-contents/1\x00")) // A hash returns no error.
-	}
-	_, _ = h.hasher.Write(signing.Encode(operation))
-	h.operationCount++
-}
-
-// Sum describes the operations so far. It is zero for none.
-func (h *StageHasher) Sum() StageContents {
-	if h.hasher == nil {
-		return StageContents{}
-	}
-	return StageContents{h.operationCount, signing.Hash(h.hasher.Sum(nil))}
 }
 
 // endsStage accepts a nil change.
@@ -153,29 +122,6 @@ func (i StageID) computeHash() string {
 }
 
 func (i StageID) formatKey() string { return FormatStagePrefix(i.Publisher) + i.computeHash() }
-
-// FormatOperationPrefix returns the prefix of the keys of the stage's operations, which ascend by [Operation.PriorKey].
-func (i StageID) FormatOperationPrefix() string { return StagedOperationPrefix + i.computeHash() }
-
-func formatOperationKey(prefix string, key manifest.Key) string {
-	return prefix + key.Path + string(binary.BigEndian.AppendUint64([]byte{0}, key.AddedEpoch))
-}
-
-// encodeStagedOperation omits the path, which is in the row's key.
-func encodeStagedOperation(operation Operation) []byte {
-	operation.Path = ""
-	return signing.Encode(operation)
-}
-
-// ParseStagedOperation decodes a row with [StagedOperationPrefix].
-func ParseStagedOperation(row manifest.Row) (Operation, error) {
-	if len(row.Key) <= stagedPathOffset+stagedSuffixBytes {
-		return Operation{}, fmt.Errorf("parse staged operation: key=%q has no path", row.Key)
-	}
-	operation, err := signing.Decode[Operation](row.Value)
-	operation.Path = row.Key[stagedPathOffset : len(row.Key)-stagedSuffixBytes]
-	return operation, err
-}
 
 // ParseStage decodes a row with [StagePrefix].
 func ParseStage(row manifest.Row) (Stage, error) { return signing.Decode[Stage](row.Value) }

@@ -39,7 +39,7 @@ func (e *stageEditor) addBatch(id StageID, publication Publication) error {
 		}
 	}
 	for _, operation := range publication.Operations {
-		if err := e.replaceRow(stage, formatOperationKey(prefix, operation.PriorKey()), encodeStagedOperation(operation)); err != nil {
+		if err := e.replaceRow(stage, formatOperationKey(prefix, operation.PriorKey()), appendStagedOperation(nil, operation)); err != nil {
 			return err
 		}
 		stage.OperationCount++

@@ -2,16 +2,23 @@ package changeset
 
 import (
 	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
-// stageChunkOperationCount is the number of staged operations that are in memory at a time.
-const stageChunkOperationCount = 8192
+// The operations of a stage are read in chunks, of which about stageWorkerCount are in memory at a time.
+const (
+	stageChunkOperationCount = 4096
+	stageWorkerCount         = 4
+)
 
 // PageStore keeps the pages of an epoch that ends a stage, since they need not fit in memory.
 type PageStore interface {
 	// StorePages makes pages readable through the sources of the [State], at least until the next epoch is certified.
+	// Other goroutines read those sources meanwhile.
 	StorePages(pages []*manifest.Page) error
 }
 
@@ -19,85 +26,17 @@ type PageStore interface {
 type stageEnd struct {
 	id       StageID
 	isCommit bool
+	// judge is nil unless the commit is yet to be judged. That shares the one pass over the stage with applying it.
+	judge *commitJudge
 }
 
-// scanStage calls visit with the operations of a stage in order, a chunk at a time.
-func scanStage(table manifest.Table, id StageID, visit func([]Operation) error) error {
-	var chunk []Operation
-	var visitErr error
-	err := table.Scan(id.FormatOperationPrefix(), "", func(row manifest.Row) bool {
-		var operation Operation
-		operation, visitErr = ParseStagedOperation(row)
-		if chunk = append(chunk, operation); visitErr == nil && len(chunk) == stageChunkOperationCount {
-			chunk, visitErr = chunk[:0], visit(chunk)
-		}
-		return visitErr == nil
-	})
-	if err = cmp.Or(err, visitErr); err != nil || len(chunk) == 0 {
-		return err
-	}
-	return visit(chunk)
-}
-
-// checkCommit judges the staged operations as those of change. Their receipts and descriptions were
-// judged when they were staged, and stay valid, since holders and the object index treat them as live.
-func checkCommit(parent State, change *FileChange, stageChange *StageChange) error {
-	id := StageID{change.Publication.Signer, stageChange.Name}
-	stage, err := findStage(parent.Table, id)
-	if err != nil {
-		return err
-	}
-	if expected := stageChange.Contents.OperationCount; stage.OperationCount != expected {
-		return newRejection(CodeStage, "", "stage %.200q has operationCount=%d, expected %d", id.Name, stage.OperationCount, expected)
-	}
-	var hasher StageHasher
-	paths := stagedPathChecker{parent: parent, prefix: id.FormatOperationPrefix()}
-	err = scanStage(parent.Table, id, func(operations []Operation) error {
-		for _, operation := range operations {
-			hasher.AddOperation(operation)
-		}
-		return cmp.Or(parent.checkPrefixes(id.Publisher, operations), parent.checkPriors(operations),
-			parent.checkFences(*change.BaseEpoch, operations), paths.checkAdditions(operations))
-	})
-	if err == nil && hasher.Sum() != stageChange.Contents {
-		return newRejection(CodeStage, "", "stage %.200q has digest=%s, expected %s", id.Name, hasher.Sum().Digest, stageChange.Contents.Digest)
-	}
-	return err
-}
-
-// stagedPathChecker finds the additions of a stage that would make a path both a file and a directory.
-type stagedPathChecker struct {
-	parent State
-	// prefix is that of the stage's operations.
-	prefix string
-	added  manifest.FileStack
-}
-
-// checkAdditions takes the chunks of the stage in order.
-func (c *stagedPathChecker) checkAdditions(operations []Operation) error {
-	checkedDirectories := map[string]bool{}
-	for _, operation := range operations {
-		if operation.Kind != Add {
-			continue
-		}
-		path := operation.Path
-		if file := c.added.PushFile(path); file != "" {
-			return newRejection(CodePathConflict, path, "another operation adds the file %q", file)
-		}
-		if err := c.parent.checkNewPath(path, checkedDirectories, c.isDeleted); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *stagedPathChecker) isDeleted(entry manifest.Entry) (bool, error) {
-	row, ok, err := c.parent.Table.Get(formatOperationKey(c.prefix, entry.Key()))
-	if !ok {
-		return false, err
-	}
-	operation, err := ParseStagedOperation(row)
-	return operation.Kind == Delete, err
+// stageChunk is what some operations of a stage write.
+type stageChunk struct {
+	entries []manifest.Entry
+	rows    []manifest.Row
+	// pages is a source that has those of the parent's manifest which the entries change.
+	pages manifest.PageSource
+	err   error
 }
 
 // findExpiredStage returns the first stage that has expired or whose publisher is revoked, and that has no batch in the set.
@@ -115,22 +54,84 @@ func findExpiredStage(parent State, batches *stageEditor) (*stageEnd, error) {
 	return nil, err
 }
 
-// apply removes the stage from next, and writes its operations to the manifest if it is committed.
-func (e *stageEnd) apply(parent State, next *nextTrees) error {
-	prefix := e.id.FormatOperationPrefix()
-	err := scanStage(parent.Table, e.id, func(operations []Operation) (err error) {
-		var entries []manifest.Entry
-		if e.isCommit {
-			if entries, err = parent.appendEntries(nil, operations, e.id.Publisher); err != nil {
-				return err
+// scanStage calls visit with the operations of a stage in order, a chunk at a time. visit may keep the chunk.
+func scanStage(table manifest.Table, id StageID, visit func([]Operation) error) error {
+	var chunk []Operation
+	var visitErr error
+	table.Source = manifest.NewReadAhead(table.Source)
+	err := table.Scan(id.FormatOperationPrefix(), "", func(row manifest.Row) bool {
+		var operation Operation
+		operation, visitErr = ParseStagedOperation(row)
+		if chunk = append(chunk, operation); visitErr == nil && len(chunk) == stageChunkOperationCount {
+			chunk, visitErr = make([]Operation, 0, len(chunk)), visit(chunk)
+		}
+		return visitErr == nil
+	})
+	if err = cmp.Or(err, visitErr); err != nil || len(chunk) == 0 {
+		return err
+	}
+	return visit(chunk)
+}
+
+// deriveChunk is safe for concurrent use.
+func (e *stageEnd) deriveChunk(parent State, operations []Operation) stageChunk {
+	parent.Tree.Source = manifest.NewRecorder(parent.Tree.Source) // It loads each page once.
+	chunk, prefix := stageChunk{rows: make([]manifest.Row, len(operations)), pages: parent.Tree.Source}, e.id.FormatOperationPrefix()
+	for index, operation := range operations {
+		chunk.rows[index].Key = formatOperationKey(prefix, operation.PriorKey())
+	}
+	if e.judge != nil {
+		chunk.err = e.judge.checkAgainstParent(parent, operations)
+	}
+	if e.isCommit && chunk.err == nil {
+		chunk.entries, chunk.err = parent.appendEntries(make([]manifest.Entry, 0, 2*len(operations)), operations, e.id.Publisher)
+	}
+	return chunk
+}
+
+// visitChunks calls visit with each chunk of the stage in order, while later ones are read and derived.
+// If the commit is invalid, the error is a [*Rejection], and visit may have been called.
+func (e *stageEnd) visitChunks(parent State, visit func(stageChunk) error) error {
+	chunks := make(chan chan stageChunk, stageWorkerCount)
+	tasks, ctx := errgroup.WithContext(context.Background())
+	tasks.Go(func() error {
+		defer close(chunks)
+		return scanStage(parent.Table, e.id, func(operations []Operation) error {
+			derived := make(chan stageChunk, 1)
+			tasks.Go(func() error { derived <- e.deriveChunk(parent, operations); return nil })
+			select {
+			case chunks <- derived:
+			case <-ctx.Done():
+			}
+			if e.judge != nil && ctx.Err() == nil {
+				return e.judge.checkSequence(operations)
+			}
+			return ctx.Err()
+		})
+	})
+	tasks.Go(func() (err error) {
+		for derived := range chunks {
+			chunk := <-derived
+			if err = chunk.err; err == nil {
+				err = visit(chunk)
+			}
+			if err != nil {
+				break
 			}
 		}
-		rows := make([]manifest.Row, len(operations))
-		for index, operation := range operations {
-			rows[index].Key = formatOperationKey(prefix, operation.PriorKey())
-		}
-		next.stagedCount -= uint64(len(rows))
-		return next.spillUpdate(parent.Pages, entries, rows)
+		return err
+	})
+	if err := tasks.Wait(); err != nil || e.judge == nil {
+		return err
+	}
+	return e.judge.checkDigest()
+}
+
+// apply removes the stage from next, and writes its operations to the manifest if it is committed.
+func (e *stageEnd) apply(parent State, next *nextTrees) error {
+	err := e.visitChunks(parent, func(chunk stageChunk) error {
+		next.stagedCount, next.tree.Source = next.stagedCount-uint64(len(chunk.rows)), chunk.pages
+		return next.spillUpdate(parent.Pages, chunk.entries, chunk.rows)
 	})
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 )
 
 // MemoryState is a [changeset.State] that keeps its pages and index in memory and never frees them.
-// Its index ignores purges and stages. It is not safe for concurrent use.
+// Its index ignores purges, and it cannot end a stage. It is not safe for concurrent use.
 type MemoryState struct {
 	changeset.State
 	pages   manifest.PageSet
@@ -22,7 +22,7 @@ func NewMemoryState(genesis membership.Genesis) *MemoryState {
 	m := &MemoryState{pages: manifest.PageSet{}, objects: memoryIndex{map[signing.Hash]content.Object{}, map[signing.Hash]content.Object{}}}
 	m.State = changeset.State{
 		ArchiveID: genesis.ArchiveID(), Policy: genesis.Policy, Header: certificate.GenesisHeader(genesis),
-		Members: genesis.Members, Tree: manifest.Tree{Source: m.pages}, Table: manifest.Table{Source: m.pages}, Objects: m.objects, Pages: memoryPages(m.pages),
+		Members: genesis.Members, Tree: manifest.Tree{Source: m.pages}, Table: manifest.Table{Source: m.pages}, Objects: m.objects,
 	}
 	return m
 }
@@ -38,13 +38,6 @@ func (m *MemoryState) Advance(result *changeset.Result) {
 		m.Ancestors = certificate.Ancestors{}
 	}
 	m.Header, m.Members, m.Tree.Root, m.Table.Root = result.Header, result.Members, result.Header.ManifestRoot, result.Header.TableRoot
-}
-
-type memoryPages manifest.PageSet
-
-func (m memoryPages) StorePages(pages []*manifest.Page) error {
-	manifest.PageSet(m).Add(pages...)
-	return nil
 }
 
 type memoryIndex struct {
