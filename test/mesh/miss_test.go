@@ -12,7 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
 
-// Every server is in a run of misses, so it answers 404 from a lease. An epoch takes less time than a lease lasts.
+// Every server is in a run of misses, so it answers 404 under a freshness certificate. An epoch takes less time than that lasts.
 func TestSavedFileIsReadableEverywhereDuringARunOfMisses(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("FillDisk needs Linux")
@@ -20,11 +20,10 @@ func TestSavedFileIsReadableEverywhereDuringARunOfMisses(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 5, ServerCount: 7, Acceleration: 1})
 	mesh.publish("first", 1, dataset.FixedSize(3000))
 	mesh.requireOneRootPerEpoch()
-	var readers, publisher sync.WaitGroup
+	var readers sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
 	defer readers.Wait()
 	defer cancel()
-	defer publisher.Wait()
 	for _, server := range mesh.State().Servers {
 		readers.Go(func() {
 			for testnet.Sleep(ctx, 20*time.Millisecond) == nil {
@@ -38,7 +37,7 @@ func TestSavedFileIsReadableEverywhereDuringARunOfMisses(t *testing.T) {
 	voter := voters[4]
 	followers := mesh.State().Select(func(server testnet.Server) bool { return !server.Voter })
 	follower := followers[0].Name
-	mesh.require(mesh.FillDisk(followers[1].Name)) // Its ledger stays behind, so only its lease reveals a new file.
+	mesh.require(mesh.FillDisk(followers[1].Name)) // Its ledger stays behind, so only its certificate reveals a new file.
 	waitUntilServed := func(server testnet.Server, file dataset.File) {
 		for waitContext := mesh.newContext(); ; mesh.require(testnet.Sleep(waitContext, 5*time.Millisecond)) {
 			if _, err := testnet.Fetch(waitContext, server.PublicURL+"/files/"+file.Path); err == nil {
@@ -47,19 +46,9 @@ func TestSavedFileIsReadableEverywhereDuringARunOfMisses(t *testing.T) {
 		}
 	}
 	saveCount := 0
-	// saveFile returns as soon as one voter serves the file, which is before the publisher exits.
 	saveFile := func() dataset.File {
 		saveCount++
-		prefix := fmt.Sprintf("saved-%d", saveCount)
-		file, saveContext := dataset.Plan(1, prefix, 1, dataset.FixedSize(3000))[0], mesh.newContext()
-		publisher.Wait()
-		publisher.Go(func() {
-			if _, err := mesh.tryPublish(saveContext, prefix, 1, dataset.FixedSize(3000)); err != nil {
-				t.Error(err)
-			}
-		})
-		waitUntilServed(voters[0], file)
-		return file
+		return mesh.publish(fmt.Sprintf("saved-%d", saveCount), 1, dataset.FixedSize(3000))[0]
 	}
 	requireReadableSaves := func() {
 		for range 4 {

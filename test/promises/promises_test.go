@@ -59,8 +59,8 @@ func startRecording(t *testing.T, network *testnet.Network, fileName string, opt
 	requireSuccess(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	ready, done := make(chan struct{}), make(chan struct{})
-	// Shared paths add several epochs a second, and a server that is over 8 epochs behind gets no lease.
-	options.RecordsRedirects, options.SharesPaths = true, options.OnLeaseProbe == nil
+	// Shared paths add several epochs a second, which would leave a slow disk too far behind to answer a miss probe.
+	options.RecordsRedirects, options.SharesPaths = true, options.OnMissProbe == nil
 	options.OnReady = func() { close(ready) }
 	var recordErr error
 	go func() {

@@ -14,10 +14,6 @@ const (
 	SharedPlainRead = "plain_read"
 )
 
-// maxUnmarkedAge is how long a server may answer a plain read from a confirmation: 2 s and 10 ms
-// for each of up to 300 voters.
-const maxUnmarkedAge = 5 * second
-
 // SharedOperation is a successful write or an answer about Path, which several writers change
 // concurrently. Except for a plain read, a new library client made it.
 type SharedOperation struct {
@@ -85,9 +81,6 @@ func (c *checker) checkSharedPaths() {
 
 func (c *checker) checkSharedOperation(event *Event, versions *SharedVersions, writes []*Event) {
 	operation, knownBy := event.Shared, event.Start-c.clockSkew
-	if operation.Kind == SharedPlainRead && operation.Digest != "" {
-		knownBy -= maxUnmarkedAge
-	}
 	// The operation saw no epoch before first. A write that began later was confirmed in last or after it.
 	first, last := uint64(0), uint64(math.MaxUint64)
 	for _, write := range writes {

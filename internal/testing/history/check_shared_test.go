@@ -23,8 +23,8 @@ func TestOperationsOnASharedPathAreJudgedByItsVersions(t *testing.T) {
 		"absence during a retirement":      {410, SharedOperation{Kind: SharedRead}, nil},
 		"marked old version":               {440, SharedOperation{Kind: SharedRead, Digest: "old", IsUnconfirmed: true}, nil},
 		"marked unknown version":           {440, SharedOperation{Kind: SharedRead, Digest: "other", IsUnconfirmed: true}, []string{PromiseCurrentOrMarked}},
-		"plain read just after a write":    {414, SharedOperation{Kind: SharedPlainRead, Digest: "old"}, nil},
-		"plain read long after a write":    {416, SharedOperation{Kind: SharedPlainRead, Digest: "old"}, []string{PromiseCurrentOrMarked}},
+		"plain read during a write":        {410, SharedOperation{Kind: SharedPlainRead, Digest: "old"}, nil},
+		"plain read just after a write":    {412, SharedOperation{Kind: SharedPlainRead, Digest: "old"}, []string{PromiseCurrentOrMarked}},
 	} {
 		f := newFixture()
 		addSharedOperation(test.seconds, test.operation)(f)

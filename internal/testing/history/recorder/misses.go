@@ -17,33 +17,33 @@ const (
 	missRunInterval = 5 * time.Second
 	missInterval    = 20 * time.Millisecond
 	missServerCount = 3
-	// idleServerStream is the random stream that selects the servers whose lease expires.
+	// idleServerStream is the random stream that selects the servers that get no miss during the write.
 	idleServerStream = 1000
-	// leaseSetupTime lets a distant server poll for the misses after which it asks for a lease.
-	leaseSetupTime = 3 * time.Second
+	// missSetupTime lets every server obtain a freshness certificate before the write.
+	missSetupTime = 3 * time.Second
 )
 
-// runLeaseProbes repeatedly saves a file while some servers answer a run of misses from a lease, and reads it from them at once.
-// As many other servers get no miss during the write, so their lease expires without listing the file.
-func (r *recorder) runLeaseProbes(ctx context.Context, key client.Key) {
+// runMissProbes repeatedly saves a file while some servers answer a run of misses, and reads it from them at once.
+// As many other servers get no miss during the write, and still hold a freshness certificate from before it.
+func (r *recorder) runMissProbes(ctx context.Context, key client.Key) {
 	random, idleRandom, startTime := r.newRandom(6), r.newRandom(idleServerStream), time.Now()
 	for index := 0; testnet.Sleep(ctx, r.scaleInterval(missRunInterval)) == nil && r.mayWrite(startTime); index++ {
 		missContext, endMisses := context.WithCancel(ctx)
-		setupContext, endSetup := context.WithTimeout(missContext, leaseSetupTime)
+		setupContext, endSetup := context.WithTimeout(missContext, missSetupTime)
 		var requests sync.WaitGroup
 		servers, idleServers := r.selectHonestServers(random, missServerCount), r.selectHonestServers(idleRandom, missServerCount)
 		for position := range missServerCount {
 			requests.Go(func() { r.requestAbsentPaths(missContext, servers[position]) })
 			requests.Go(func() { r.requestAbsentPaths(setupContext, idleServers[position]) })
 		}
-		saved := []version{r.newFile(random, fmt.Sprint("leased-", index))}
-		if testnet.Sleep(ctx, leaseSetupTime) == nil && r.writeVersions(ctx, key, saved, history.Write{}) {
+		saved := []version{r.newFile(random, fmt.Sprint("missed-", index))}
+		if testnet.Sleep(ctx, missSetupTime) == nil && r.writeVersions(ctx, key, saved, history.Write{}) {
 			for _, server := range slices.Concat(servers, idleServers) {
 				requests.Go(func() { r.readPathByHTTP(ctx, saved[0].path, server) })
 			}
 			r.readFromEach(ctx, random, saved[0], servers)
-			if r.options.OnLeaseProbe != nil {
-				r.options.OnLeaseProbe()
+			if r.options.OnMissProbe != nil {
+				r.options.OnMissProbe()
 			}
 		}
 		endSetup()
@@ -54,7 +54,7 @@ func (r *recorder) runLeaseProbes(ctx context.Context, key client.Key) {
 
 func (r *recorder) requestAbsentPaths(ctx context.Context, server int) {
 	for index := 0; testnet.Sleep(ctx, missInterval) == nil; index++ {
-		_, _ = r.fetchBody(ctx, server, fmt.Sprint("/files/", r.directory, "/absent-", index)) // It only keeps the lease alive.
+		_, _ = r.fetchBody(ctx, server, fmt.Sprint("/files/", r.directory, "/absent-", index)) // It only keeps up the demand for certificates.
 	}
 }
 

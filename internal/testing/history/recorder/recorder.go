@@ -52,8 +52,8 @@ type Options struct {
 	Faults []history.Event
 	// OnReady, if set, is called when the first files are saved.
 	OnReady func()
-	// OnLeaseProbe, if set, is called after each file that was saved during a run of misses has been read.
-	OnLeaseProbe func()
+	// OnMissProbe, if set, is called after each file that was saved during a run of misses has been read.
+	OnMissProbe func()
 }
 
 // Validate checks that each option is in its range.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
@@ -23,9 +24,10 @@ import (
 
 const (
 	sharedPathCount = 2
-	// sharedWorkerCount workers write, and as many read. Each pauses for a mean of sharedInterval.
-	sharedWorkerCount = 3
+	// Each worker pauses for a mean of sharedInterval. A write also waits for readers, so equal rates take more writers.
 	sharedInterval    = time.Second
+	sharedReaderCount = 3
+	sharedWriterCount = sharedReaderCount * int(1+freshness.MaxWait/sharedInterval)
 )
 
 func (r *recorder) formatSharedPath(index int) string {
@@ -37,9 +39,9 @@ func (r *recorder) formatSharedPath(index int) string {
 func (r *recorder) runSharedPaths(ctx context.Context, key client.Key) {
 	var workers sync.WaitGroup
 	startTime := time.Now()
-	for worker := range 2 * sharedWorkerCount {
+	for worker := range sharedWriterCount + sharedReaderCount {
 		kinds := []string{history.SharedPublish, history.SharedPublish, history.SharedRetire}
-		if worker >= sharedWorkerCount {
+		if worker >= sharedWriterCount {
 			kinds = []string{history.SharedRead, history.SharedList, history.SharedPlainRead}
 		}
 		workers.Go(func() {
@@ -48,7 +50,7 @@ func (r *recorder) runSharedPaths(ctx context.Context, key client.Key) {
 				operation := history.SharedOperation{Path: r.formatSharedPath(random.IntN(sharedPathCount)), Kind: kinds[random.IntN(len(kinds))]}
 				start := readClock()
 				err := r.runSharedOperation(ctx, random, key, &operation)
-				if err == nil || (worker >= sharedWorkerCount && classifyError(err) != history.OutcomeError) {
+				if err == nil || (worker >= sharedWriterCount && classifyError(err) != history.OutcomeError) {
 					r.emit(history.Event{Start: start, End: readClock(), Shared: &operation})
 				}
 			}

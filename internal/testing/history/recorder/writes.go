@@ -17,12 +17,14 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
 const (
+	// writerCount writers are not in their wait for readers, on average.
 	writerCount         = 4
 	writeAttemptTimeout = 45 * time.Second
 	listingInterval     = 20 * time.Second
@@ -122,7 +124,7 @@ func (r *recorder) runWorkload(ctx context.Context, key client.Key) {
 		r.options.OnReady()
 	}
 	var group sync.WaitGroup
-	for writer := range writerCount {
+	for writer := range writerCount + int(r.options.WritesPerSecond*freshness.MaxWait.Seconds()) {
 		group.Go(func() { r.runWriter(ctx, key, writer) })
 	}
 	if r.options.SharesPaths {
@@ -130,7 +132,7 @@ func (r *recorder) runWorkload(ctx context.Context, key client.Key) {
 	}
 	group.Go(func() { r.runReads(ctx) })
 	group.Go(func() { r.runCacheProbes(ctx, key) })
-	group.Go(func() { r.runLeaseProbes(ctx, key) })
+	group.Go(func() { r.runMissProbes(ctx, key) })
 	for testnet.Sleep(ctx, r.scaleInterval(listingInterval)) == nil {
 		r.listFiles(ctx, random)
 	}

@@ -12,9 +12,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
-// A lease decides the answer for a saved file only while the server lacks the file's epoch. On loopback
-// that ends before the publisher's acknowledgment, unless the server's disk is slow.
-func TestLeaseOfALaggingServerHidesNoSavedFile(t *testing.T) {
+// A freshness certificate decides the answer for a saved file only while the server lacks the file's epoch.
+// On loopback that ends before the publisher's acknowledgment, unless the server's disk is slow.
+func TestCertificateOfALaggingServerHidesNoSavedFile(t *testing.T) {
 	const probeCount = 5
 	network := startNetwork(t, testnet.Topology{Seed: *seed, OperatorCount: 7, ServerCount: 11, Acceleration: 2}, "")
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
@@ -26,7 +26,7 @@ func TestLeaseOfALaggingServerHidesNoSavedFile(t *testing.T) {
 	finishedCount, probesDone := 0, make(chan struct{})
 	recording := startRecording(t, network, "record.jsonl", recorder.Options{
 		Seed: *seed, ReadsPerSecond: 1, WritesPerSecond: 0.001, FileCount: 1, ObserverCount: 1,
-		OnLeaseProbe: func() {
+		OnMissProbe: func() {
 			finishedCount++
 			if finishedCount == probeCount {
 				close(probesDone)
@@ -37,22 +37,22 @@ func TestLeaseOfALaggingServerHidesNoSavedFile(t *testing.T) {
 	select {
 	case <-probesDone:
 	case <-ctx.Done():
-		t.Errorf("fewer than probeCount=%d lease probes finished: %v", probeCount, ctx.Err())
+		t.Errorf("fewer than probeCount=%d miss probes finished: %v", probeCount, ctx.Err())
 	}
 	requireSuccess(t, network.Impair("", slowNames...))
 	record, _ := recording.stopAndRequireNoViolation(t)
-	readCount := countLaggingLeaseReads(record)
+	readCount := countLaggingReads(record)
 	t.Logf("readCount=%d at lagging servers", readCount)
 	if readCount == 0 {
-		t.Error("no lease probe read from a server that lacked the file's epoch")
+		t.Error("no miss probe read from a server that lacked the file's epoch")
 	}
 }
 
-// countLaggingLeaseReads counts the plain reads of a probe's path whose server still showed an earlier epoch afterwards.
-func countLaggingLeaseReads(record history.Record) (readCount int) {
+// countLaggingReads counts the plain reads of a probe's path whose server still showed an earlier epoch afterwards.
+func countLaggingReads(record history.Record) (readCount int) {
 	epochs := map[string]uint64{}
 	for _, event := range record.Events {
-		if write := event.Write; write != nil && strings.Contains(write.Path, "/leased-") {
+		if write := event.Write; write != nil && strings.Contains(write.Path, "/missed-") {
 			epochs[write.Path] = write.Epoch
 		}
 		if read := event.Read; read != nil && read.Client == "" && read.Version == 0 && slices.ContainsFunc(record.Events, func(later history.Event) bool {
