@@ -22,7 +22,6 @@ func TestPurgeKeepsTheBytesOfARestorableVersion(t *testing.T) {
 	f.Source.Apply(replacement)
 	f.Source.Retire("withdrawn", "survey/personal", "copy")
 	f.checkNoError(trustfile.SaveKey("publisher.key", archive.PublisherKey))
-	f.checkContains(f.run(exitSuccess, "retire", "survey/results", "--reason", "test", "--key", "publisher.key", "--dry-run"), "Restorable versions that are retired with them: 1")
 	restorableID := content.DescribeBytes([]byte{1}).ID.String()
 	checkPaths := func() {
 		output := f.run(exitSuccess, "admin", "purge", "survey", "--dry-run")
@@ -34,10 +33,11 @@ func TestPurgeKeepsTheBytesOfARestorableVersion(t *testing.T) {
 	}
 	checkPaths()
 	f.checkContains(f.run(exitSuccess, "admin", "purge", "blake3:"+restorableID, "--dry-run"), restorableID)
-	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 2, LastValidEpoch: changesettest.NeverExpires}}
+	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 4, LastValidEpoch: changesettest.NeverExpires}}
 	f.Source.Advance(changeset.Change{Membership: new(upgrade.Endorse(archive.ID, archive.AdminKey))})
 	checkPaths()
 	f.checkContains(f.run(exitFailure, "admin", "purge", "blake3:"+restorableID, "--dry-run"), "retire that first")
+	f.checkContains(f.run(exitSuccess, "retire", "survey/results", "--reason", "test", "--key", "publisher.key", "--dry-run"), "Restorable versions that are retired with them: 1")
 }
 
 func TestSubmittedPurgeNamesBytesThatWerePublishedAgain(t *testing.T) {

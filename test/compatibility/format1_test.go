@@ -25,7 +25,7 @@ func TestVersionsReplacedInFormat1AreRestoredAfterTheUpgrade(t *testing.T) {
 		m.runProduct("publish", source, "--as", "store", "--key", state.PublisherKey, "--replace")
 	}
 	waitForCopies := func(text string) {
-		requireSuccess(t, testnet.WaitForEach(m.newContext(), state.Servers, func(server testnet.Server) error {
+		requireSuccess(t, testnet.WaitForEach(m.newContext(), m.State().Servers, func(server testnet.Server) error {
 			if !server.HasObject(content.DescribeBytes([]byte(text)).ID) {
 				return fmt.Errorf("no copy of text=%q", text)
 			}
