@@ -22,7 +22,8 @@ import (
 
 const (
 	controlPollInterval = 2 * time.Second
-	maxControlBytes     = trustfile.MaxRecoveryFileBytes
+	// maxControlBytes holds the plan of a merge of 3 million files.
+	maxControlBytes = 1 << 30
 )
 
 // localServer is the server on this machine, reached through its admin listener.

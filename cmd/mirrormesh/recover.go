@@ -81,7 +81,7 @@ If signatures are missing, carry the output file to 'mirrormesh recover sign'.`,
 	command.Flags().StringArrayVar(&logFiles, "log", nil, "also supersede the recoveries in this `FILE`, the KEY.recoveries.json of an offline admin key; may be repeated")
 	command.Flags().StringVarP(&outputFile, "output", "o", "recovery.json", "write the recovery and its signatures to `FILE`")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "show the recovery only")
-	command.AddCommand(newRecoverSignCommand(global), newRecoverAcceptCommand(global))
+	command.AddCommand(newRecoverSignCommand(global), newRecoverAcceptCommand(global), newRecoverMergeCommand(global))
 	return command
 }
 

@@ -65,6 +65,8 @@ func (p *piece) buildQuery(attempt *schedule.Attempt) ObjectQuery {
 	if options := &r.downloader.options; r.IsRepair && options.AuditKey != nil {
 		query.MaxWait = 0
 		query.Token = query.SignToken(PurposeRepair, *options.AuditKey, options.ArchiveID, attempt.Mirror.ID)
+	} else if r.PublisherKey != nil {
+		query.Token = query.SignToken(PurposeAudit, *r.PublisherKey, options.ArchiveID, attempt.Mirror.ID)
 	}
 	return query
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
@@ -54,6 +55,8 @@ type Request struct {
 	StopsAtRetirement bool
 	// IsRepair signs each request with Options.AuditKey, for the share of a link that mirrors reserve for repair.
 	IsRepair bool
+	// PublisherKey, if set, signs each request, which a mirror requires for an object that its manifest lacks.
+	PublisherKey *signing.PrivateKey
 	// OnProgress, if set, is called from any goroutine when a request has verified further bytes,
 	// which may reach the output much later. It must not block.
 	OnProgress func()
