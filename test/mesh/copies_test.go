@@ -131,8 +131,8 @@ func TestSimultaneousDrainsAreNotAllSafe(t *testing.T) {
 }
 
 func TestDrainFailsWhileEverySaveNeedsTheReceipt(t *testing.T) {
-	mesh := startMesh(t, testnet.Topology{OperatorCount: 3, ShardBits: 3, Format: 2})
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 2, ShardBits: 3})
 	mesh.publishAndWait("data", 3, dataset.FixedSize(2000))
-	mesh.run("operator", "voting", "operator-002", "off", "--yes", "--key", filepath.Join(mesh.Directory(), "operators", "operator-002.key"))
-	mesh.requireExitCode(1, "no file can be saved without its receipt", "drain", "--config", mesh.State().Servers[2].ConfigFile)
+	mesh.run("operator", "voting", "operator-001", "off", "--yes", "--key", filepath.Join(mesh.Directory(), "operators", "operator-001.key"))
+	mesh.requireExitCode(1, "no file can be saved without its receipt", "drain", "--config", mesh.State().Servers[1].ConfigFile)
 }
