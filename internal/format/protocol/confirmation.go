@@ -8,11 +8,8 @@ import (
 )
 
 const (
-	// UnconfirmedHeader is present if the server could not rule out a later epoch than that of its response.
+	// UnconfirmedHeader is present if no freshness certificate covers the epoch of a plain response.
 	UnconfirmedHeader = "Mirrormesh-Unconfirmed"
-	// IsolatedHeader accompanies UnconfirmedHeader on the answer to a lookup if the server's polls have reached too few
-	// voters for seconds. Without it, a confirmation may only be slow.
-	IsolatedHeader = "Mirrormesh-Isolated"
 	// UnconfirmedText is part of every 503 that has this cause.
 	UnconfirmedText = "reaches too few voters"
 
@@ -35,7 +32,7 @@ func ParseNonceParameters(rawQuery string) (nonce Nonce, ok bool) {
 	return nonce, err == nil
 }
 
-// Statement covers the parts of an answer to a query with Refresh that no proof shows. A server signs
+// Statement covers the parts of an answer to a query that no proof shows. A server signs
 // it with its own key, so that a client can count the operators that have answered.
 type Statement struct {
 	Nonce Nonce `cbor:"1,keyasint"`

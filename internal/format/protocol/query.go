@@ -54,12 +54,9 @@ type Query struct {
 	// Newest asks for the server's newest epoch. Without it the server answers at Root while it
 	// has those pages and they give the same result, so the client verifies no certificate.
 	Newest bool `cbor:"3,keyasint,omitempty"`
-	// Refresh makes the server first ask its peers whether a newer epoch exists. It implies Newest.
-	Refresh bool `cbor:"4,keyasint,omitempty"`
 	// KnownPages lists pages that the server omits.
 	KnownPages []signing.Hash `cbor:"5,keyasint,omitempty"`
-	// AsOf is the epoch that the walk selects. Zero selects the epoch of the answer. With Refresh,
-	// a later epoch than the server's makes it answer 503 unless the voters confirm that its own is the newest.
+	// AsOf is the epoch that the walk selects. Zero selects the epoch of the answer.
 	AsOf uint64 `cbor:"6,keyasint,omitempty"`
 
 	Paths  []string `cbor:"7,keyasint,omitempty"`
@@ -150,15 +147,11 @@ type Answer struct {
 	IsPartial bool `cbor:"9,keyasint,omitempty"`
 	// Routing is present only if the request has [RoutingParameter].
 	Routing *Routing `cbor:"10,keyasint,omitempty"`
-	// Statement is present only if the query has Refresh, and the request the result of [FormatNonceParameters].
+	// Statement is present only if the request has the result of [FormatNonceParameters].
 	Statement *signing.Signed[Statement] `cbor:"11,keyasint,omitempty"`
 	// Freshness is an encoded [freshness.Certificate]. It is absent if the server has none.
 	Freshness []byte           `cbor:"21,keyasint,omitempty"`
 	Waits     *freshness.Waits `cbor:"22,keyasint,omitempty"`
-	// IsUnconfirmed travels as [UnconfirmedHeader], since a client of an earlier release refuses unknown keys.
-	IsUnconfirmed bool `cbor:"-"`
-	// IsIsolated travels as [IsolatedHeader].
-	IsIsolated bool `cbor:"-"`
 }
 
 // Location names the lookup that proves a digest. AsOf is zero for a live file.

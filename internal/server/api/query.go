@@ -148,7 +148,7 @@ func (h *Handler) locateDigest(ctx context.Context, digest *protocol.Digest) (*p
 // walkManifest runs query at the client's root if that gives the current result, since the client
 // then verifies no certificate and keeps its cached pages. Otherwise it uses the root of state.
 func (h *Handler) walkManifest(query protocol.Query, state *ledger.State) (trace *protocol.Trace, isNewest bool, err error) {
-	needsNewest := !query.Pinned && (query.Newest || query.Refresh || query.WithMembership || query.WithWaits)
+	needsNewest := !query.Pinned && (query.Newest || query.WithMembership || query.WithWaits)
 	if !needsNewest {
 		trace, err = query.Walk(manifest.Tree{Root: query.Root, Source: h.config.Ledger.Pages()})
 		isUnknownRoot := errors.Is(err, manifest.ErrMissingPage)
