@@ -21,6 +21,7 @@ type mutation struct {
 
 const (
 	randomEpochTest   = "TestEpochSchedulesAreSafeAndLive"
+	recoveryTest      = "TestRecoverySchedulesLoseNoHistoryUnattended"
 	lostStateTest     = "TestLostStateSchedulesAreSafeAndLive"
 	randomStorageTest = "TestStorageSchedulesAreSafeAndRecover"
 )
@@ -40,6 +41,9 @@ var mutations = []mutation{
 	{"timer runs during a check", "consensus/epoch/timeout.go", "round.isBuilding || m.checks.hasHash(round.getProposedHash()) || ", "", "TestSlowSchedulesAreSafeAndLive", Liveness},
 	{"resends back off", "consensus/epoch/clock.go", "maxResendShift = 2", "maxResendShift = 5", "TestOutageSchedulesResumeWithTheQuorum", Liveness},
 	{"no restart after a voter change", "consensus/epoch/restart.go", "isObsolete = previous.epoch == m.restart.epoch &&", "isObsolete = false &&", "TestRestartRepeatsAfterAVoterChange", NoDoubleSignature},
+	{"records ordered by number", "format/certificate/decide.go", "record.Supersedes(p.Header.RecordHash) && ", "", recoveryTest, Durability},
+	{"voters follow records", "format/certificate/decide.go", "p.IsVoter && !isAccepted", "false", recoveryTest, Durability},
+	{"no proof of ancestry", "format/certificate/ancestry.go", "if ancestry.HeaderHash != known.Hash() {", "if false {", recoveryTest, Durability},
 	{"no anchor", "consensus/epoch/machine.go", " || m.config.RequiredEpoch >= m.epoch", "", "TestGrowthSchedulesAreSafeAndLive", Agreement},
 	{"lock not saved", "consensus/epoch/machine.go", "	if state.Lock != nil {", "	if false {", randomEpochTest, Agreement},
 	{"one vote per server", "format/membership/membership.go", "d.voters = append(d.voters, operator.Voter)", "for _, server := range d.activeServers[index] { d.voters = append(d.voters, m.Servers[server].Key) }", randomEpochTest, OperatorQuorum},

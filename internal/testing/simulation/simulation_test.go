@@ -123,6 +123,11 @@ func TestOutageSchedulesResumeWithTheQuorum(t *testing.T) {
 	runSchedules(t, 300, (*Simulator).RunOutageSchedule, "quorum cut off", "quorum stopped")
 }
 
+func TestRecoverySchedulesLoseNoHistoryUnattended(t *testing.T) {
+	runSchedules(t, 300, (*Simulator).RunRecoverySchedule, "machines restored", "recovery", "recovery without the log",
+		"decision: import", "decision: follow", "decision: await acceptance", "decision: halt")
+}
+
 func TestStorageSchedulesAreSafeAndRecover(t *testing.T) {
 	runSchedules(t, 16, (*Simulator).RunStorageSchedule, "holder killed", "emergency repair", "audit loss")
 }
