@@ -131,7 +131,7 @@ func TestCertificateEndsWithAPartition(t *testing.T) {
 				if !mirror.hasProof() {
 					m.t.Fatal("the first read is marked")
 				}
-				m.network.SetFilter(func(from, to signing.PublicKey, _ string) bool { return from != mirror.key.Public() })
+				m.network.SetFilter(func(from, _ signing.PublicKey, _ string) bool { return from != mirror.key.Public() })
 				if time.Sleep(3 * time.Second); mirror.hasProof() {
 					t.Error("a read is unmarked 3 s into a partition")
 				}

@@ -316,7 +316,8 @@ func (w *world) findViolation() error {
 	waitCount, shareCount := membership.QuorumSize(w.voterCount), freshness.CountRequiredShares(w.voterCount)
 	if w.mutation == needsFewerWaits {
 		waitCount = max(1, waitCount-1)
-	} else if w.mutation == needsFewerShares {
+	}
+	if w.mutation == needsFewerShares {
 		shareCount = max(1, shareCount-1)
 	}
 	for key, releases := range w.releases {

@@ -113,7 +113,9 @@ func TestWaitIsTheLongestOfAQuorumUpToTheLimit(t *testing.T) {
 	for name, alter := range map[string]func(*freshness.Waits, *certificate.Checkpoint){
 		"shortened wait": func(w *freshness.Waits, _ *certificate.Checkpoint) { w.Shares[0].WaitMilli = 0 },
 		"missing share":  func(w *freshness.Waits, _ *certificate.Checkpoint) { w.Shares = w.Shares[1:] },
-		"earlier epoch":  func(w *freshness.Waits, _ *certificate.Checkpoint) { *w = freshnesstest.SignWaits(archive, checkpoint, 0) },
+		"earlier epoch": func(w *freshness.Waits, _ *certificate.Checkpoint) {
+			*w = freshnesstest.SignWaits(archive, checkpoint, 0)
+		},
 		"old checkpoint": func(_ *freshness.Waits, c *certificate.Checkpoint) { c.Header.Epoch-- },
 		"other voters":   func(_ *freshness.Waits, c *certificate.Checkpoint) { c.Voters = c.Voters[:6] },
 	} {
