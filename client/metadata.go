@@ -45,6 +45,7 @@ func (c *Client) fetchCheckpointMembership(ctx context.Context) (*membership.Mem
 }
 
 // fetchChain returns a verified chain from base to an epoch no older than the checkpoint.
+// It has no proof of ancestry for the checkpoint, which therefore stays.
 func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (certificate.Chain, error) {
 	known := c.checkpoint()
 	return askServers(ctx, c, func(ctx context.Context, target *server) (certificate.Chain, error) {
@@ -56,7 +57,6 @@ func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (c
 		if epoch := verified.Checkpoint.Header.Epoch; epoch < known.Header.Epoch {
 			return certificate.Chain{}, fmt.Errorf("epoch=%d is before the known epoch=%d", epoch, known.Header.Epoch)
 		}
-		c.epochs.adopt(verified.Checkpoint)
 		return verified.Chain, nil
 	})
 }

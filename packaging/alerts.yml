@@ -41,6 +41,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The quota or the disk is full, so this server takes no new files."}
+      - alert: MirrormeshHalted
+        expr: mirrormesh_halted == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The server has halted because of another history or a recovery. Run `mirrormesh doctor`."}
       - alert: MirrormeshAnchorUnwritable
         expr: mirrormesh_anchor_write_failed == 1
         for: 15m

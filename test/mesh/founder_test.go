@@ -153,7 +153,7 @@ func TestRestoredMachineLearnsOfTheArchiveFromServersThatItDoesNotKnow(t *testin
 	mesh.requireRecovery()
 }
 
-func TestForkedServersReturnToTheArchive(t *testing.T) {
+func TestForkedServersHaltAndReturnToTheArchiveByTheirOperatorsCommand(t *testing.T) {
 	t.Parallel()
 	for name, groupSize := range map[string]int{"founder": 1, "two voters": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -170,6 +170,18 @@ func TestForkedServersReturnToTheArchive(t *testing.T) {
 				mesh.require(err)
 			}
 			mesh.require(mesh.Heal())
+			archiveFile := filepath.Join(t.TempDir(), "archive.json")
+			data, err := testnet.Fetch(t.Context(), mesh.State().Servers[6].PublicURL+"/archive.json")
+			mesh.require(errors.Join(err, os.WriteFile(archiveFile, data, 0o600)))
+			for _, server := range mesh.State().Servers[:groupSize] {
+				mesh.waitUntilHalted(server, "two histories")
+			}
+			if epoch, err := mesh.addPublisher(founder); err == nil {
+				t.Fatalf("the fork certified a change in epoch=%d after contact", epoch)
+			}
+			for _, server := range mesh.State().Servers[:groupSize] {
+				mesh.run("recover", "accept", archiveFile, "--config", server.ConfigFile)
+			}
 			mesh.requireRecovery()
 		})
 	}

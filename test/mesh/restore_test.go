@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -22,44 +23,80 @@ func (m *testMesh) restoreWithoutAnchors(servers []testnet.Server) {
 	m.require(m.Restore(testnet.Names(servers)...))
 }
 
-func TestVoterThatMissedARestoreOfTheOthersReturnsToTheArchive(t *testing.T) {
-	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, Format: 3})
-	mesh.hasFormerCheats = true // On the lost history, a server takes the challenges for other files as invalid.
-	restored, returning := mesh.selectServers(0, 1, 2), mesh.selectServers(3)[0]
-	shared := mesh.publishAndWait("shared", 1, dataset.FixedSize(3000))
-	mesh.require(mesh.Backup(testnet.Names(restored)...))
-	lost := mesh.publish("lost", 1, dataset.FixedSize(3000))[0]
-	mesh.requireOneRootPerEpoch()
-	lostEpoch := mesh.fetchNewestEpoch()
-	mesh.files = shared
-	mesh.restoreWithoutAnchors(restored)
-	// The gap is too small for an import, which would also show the lost history.
-	mesh.require(testnet.WaitUntil(mesh.newContext(), func() error {
-		epoch, err := mesh.addPublisher(restored[0])
-		if err == nil && epoch < lostEpoch+2 {
-			err = fmt.Errorf("epoch=%d, expected at least %d", epoch, lostEpoch+2)
+// recoverArchive has the admin and each of voters sign a recovery, which the first of them drafts.
+func (m *testMesh) recoverArchive(voters []testnet.Server, draftArguments ...string) {
+	m.t.Helper()
+	directory := m.t.TempDir()
+	keyFile, recoveryFile := filepath.Join(directory, "admin.key"), filepath.Join(directory, "recovery.json")
+	m.require(trustfile.SaveKey(keyFile, m.State().Topology.DeriveKey("admin")))
+	for _, voter := range voters {
+		m.require(testnet.WaitUntil(m.newContext(), func() error { _, err := testnet.Fetch(m.t.Context(), voter.AdminURL+"/healthz"); return err }))
+	}
+	m.run(append([]string{"recover", "--config", voters[0].ConfigFile, "--key", keyFile, "--output", recoveryFile}, draftArguments...)...)
+	for _, voter := range voters[1:] {
+		m.run("recover", "sign", recoveryFile, "--config", voter.ConfigFile)
+	}
+}
+
+// waitUntilHalted waits until the log of server reports a halt with expectedText.
+func (m *testMesh) waitUntilHalted(server testnet.Server, expectedText string) {
+	m.t.Helper()
+	m.require(testnet.WaitUntil(m.newContext(), func() error {
+		log, err := os.ReadFile(server.LogFile)
+		if err == nil && !regexp.MustCompile("halting.*"+expectedText).Match(log) {
+			err = fmt.Errorf("%s has not halted with text=%q", server.Name, expectedText)
 		}
 		return err
 	}))
-	mesh.require(mesh.Start(returning.Name))
-	var report []byte
-	mesh.require(testnet.WaitUntil(mesh.newContext(), func() (err error) {
-		report, err = os.ReadFile(filepath.Join(returning.DataDirectory, "ledger.abandoned-1", "lost-changes.json"))
-		return err
-	}))
-	log, err := os.ReadFile(returning.LogFile)
-	mesh.require(err)
-	if hasOtherParent := strings.Contains(string(log), "with another parent"); !hasOtherParent || !strings.Contains(string(report), lost.Path) {
-		t.Errorf("hasOtherParent=%t report=%s, expected true and path=%s", hasOtherParent, report, lost.Path)
+}
+
+func TestServersThatMissedARecoveryReturnToTheArchiveAndUndoNoSave(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, ServerCount: 5})
+	mesh.hasFormerCheats = true // On the lost history, a server takes the challenges for other files as invalid.
+	voters := mesh.State().Select(func(server testnet.Server) bool { return server.Voter })
+	restored, returning := voters[:3], voters[3]
+	mirror := mesh.State().Select(func(server testnet.Server) bool { return !server.Voter })[0]
+	shared := mesh.publishAndWait("shared", 1, dataset.FixedSize(3000))
+	mesh.require(mesh.Backup(testnet.Names(restored)...))
+	mesh.publish("lost", 1, dataset.FixedSize(3000))
+	mesh.requireOneRootPerEpoch()
+	mesh.files = shared
+	mesh.restoreWithoutAnchors(restored)
+	mesh.recoverArchive(restored)
+	mesh.publish("recovered", 1, dataset.FixedSize(3000))
+	mesh.require(mesh.Start(returning.Name, mirror.Name))
+	mesh.waitUntilHalted(returning, "recover accept")
+	if paths, _ := filepath.Glob(filepath.Join(returning.DataDirectory, "ledger.abandoned-*")); len(paths) > 0 {
+		t.Errorf("the voter has abandoned paths=%v without its operator", paths)
 	}
+	mesh.run("recover", "accept", "--config", returning.ConfigFile)
+	mesh.requireOneRootPerEpoch()
+	for _, server := range []testnet.Server{returning, mirror} {
+		_, err := os.Stat(filepath.Join(server.DataDirectory, "ledger.abandoned-1"))
+		mesh.require(err)
+	}
+	mesh.waitForState(mesh.selectResponsive(), testnet.StateVerified)
 	mesh.require(mesh.Kill(restored[2].Name)) // The quorum now needs the returning voter.
 	mesh.publish("after", 1, dataset.FixedSize(3000))
 	mesh.requireOneRootPerEpoch()
 	mesh.requireSavedFiles()
 }
 
+func TestRecoveryRemovesLostVotersWhoseOperatorsSignInTheirPlace(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	servers := mesh.State().Servers
+	mesh.publishAndWait("saved", 2, dataset.FixedSize(3000))
+	mesh.require(mesh.Kill(testnet.Names(servers[2:])...))
+	keyFile := filepath.Join(t.TempDir(), "operator.key")
+	mesh.require(trustfile.SaveKey(keyFile, mesh.State().Topology.DeriveKey("operator/"+servers[2].Operator)))
+	mesh.recoverArchive(servers[:2], "--key", keyFile, "--remove", servers[2].Name, "--remove", servers[3].Name)
+	mesh.publish("after", 1, dataset.FixedSize(3000))
+	mesh.requireOneRootPerEpoch()
+	mesh.requireSavedFiles()
+}
+
 func TestArchiveOfEightOperatorsIsRestoredFromBackupsWithInconsistentLedgers(t *testing.T) {
-	mesh := startMesh(t, testnet.Topology{OperatorCount: 8, Format: 3})
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 8})
 	servers := mesh.State().Servers
 	files := mesh.publishAndWait("saved", 5, dataset.FixedSize(3000))
 	mesh.require(mesh.Backup(testnet.Names(servers)...))
@@ -74,6 +111,7 @@ func TestArchiveOfEightOperatorsIsRestoredFromBackupsWithInconsistentLedgers(t *
 		}
 	}
 	mesh.restoreWithoutAnchors(servers)
+	mesh.recoverArchive(servers[:6])
 	mesh.require(mesh.WaitUntilWritable(mesh.newContext()))
 	mesh.requireOneRootPerEpoch()
 	for _, file := range files {

@@ -120,6 +120,10 @@ func (m *testMesh) requireOneRootPerEpoch() {
 				comparisonCount++
 			}
 		}
+		// A recovery skips the rest of a generation. The first epoch of the next one has no commits.
+		if generation := membership.GetGeneration(epoch); expected.Epoch == 0 && generation < membership.GetGeneration(newestEpoch) {
+			epoch = (generation + 1) * membership.EpochsPerGeneration
+		}
 	}
 	if comparisonCount < len(servers)-1 {
 		m.t.Fatalf("only %d roots of %d epochs on %d servers could be compared", comparisonCount, newestEpoch, len(servers))

@@ -4,26 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
-
-const restoreHeading = "Replace a disk or restore a backup"
-
-// findBackupCommand returns the last form of program that the manual's section on backups names.
-func findBackupCommand(t *testing.T, program string) string {
-	t.Helper()
-	section := loadManual(t, "docs/manual/operating.md").sections[restoreHeading]
-	matches := regexp.MustCompile("`("+program+"(?: -\\w+)*)`").FindAllStringSubmatch(section, -1)
-	if len(matches) == 0 {
-		t.Fatalf("section %q does not name program=%s", restoreHeading, program)
-	}
-	return matches[len(matches)-1][1]
-}
 
 // eraseServers stops every server, and empties its data directory and anchor.
 func (m *mesh) eraseServers() {
@@ -42,14 +28,17 @@ func TestTheDocumentedBackupRestoresAdoptedFiles(t *testing.T) {
 	m.runScript(createFiles + `mirrormesh publish tree --as tree --key "$KEY"; cp -r tree rsync`)
 	m.restartWith(func(settings *config.Config) { settings.Storage.AdoptDirectories = []string{m.joinPath("rsync")} })
 	m.waitUntil(`test "$(find "$DATA/objects" -type l | wc -l)" -ge 40`)
-	// Exit code 1 reports changed files.
-	m.runScript(findBackupCommand(t, "tar") + ` -cf backup.tar -C "$DATA" . || test $? = 1`)
+	page := loadManual(t, "docs/manual/recovering.md")
+	m.asOperatorOf(m.own).runSection(page, "Take a backup")
 
 	m.eraseServers()
-	m.runScript(`rm rsync/*; tar -xf backup.tar -C "$DATA"`)
+	m.runScript("rm rsync/*")
+	m.asOperatorOf(m.own).runSection(page, "A restored backup")
 	m.runScript(`test "$(find -L "$DATA/objects" -type f -size +99999c | wc -l)" -ge 40`)
 	requireSuccess(t, m.network.Start(testnet.Names(m.network.State().Servers)...))
 	m.waitUntil("mirrormesh get -r tree -o copy; diff -r tree copy")
+	m.recoverArchive(page, append([]testnet.Server{m.own}, m.network.State().Servers[:3]...))
+	m.waitUntil(`echo after > after; mirrormesh publish after --as after --key "$KEY"`)
 }
 
 func TestTheDocumentedRotationKeepsTheKeyThatAnEarlierBackupNeeds(t *testing.T) {
@@ -76,6 +65,9 @@ func TestTheDocumentedRotationKeepsTheKeyThatAnEarlierBackupNeeds(t *testing.T) 
 	m.runScript("rm -r cache")
 	m.waitUntil(`test "$(curl -s "$ADMIN_URL/readyz" | grep -c not_admitted)" -gt 0`)
 	m.runScript("cp /etc/mirrormesh/server.key.~1~ /etc/mirrormesh/server.key")
+	requireSuccess(t, m.network.Stop(m.own.Name))
+	requireSuccess(t, m.network.Start(m.own.Name))
+	m.recoverArchive(loadManual(t, "docs/manual/recovering.md"), state.Servers)
 	restartAndSave("recovered")
 	m.runScript("rm new-server.key")
 	m.runSection(operating, "Rotate the server key", "Certified as of")

@@ -59,5 +59,8 @@ mirrormesh operator invite "$MIRRORMESH_ARCHIVE"`)
 	m.stopServer()
 	m.runScript("rm -rf etc/data/* etc/anchor/*; tar -xf backup.tar -C etc/data")
 	m.startServer()
+	m.waitUntil("curl --fail http://127.0.0.1:8472/healthz")
+	m.runScript(`mirrormesh recover --key etc/admin.key`, "Started at epoch 1000000000000")
 	m.waitUntil("curl --fail http://127.0.0.1:8470/files/before | grep before")
+	m.waitUntil("mirrormesh publish after --as again --key etc/publisher.key")
 }

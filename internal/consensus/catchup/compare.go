@@ -84,25 +84,35 @@ func (s *Service) ComparePeer(ctx context.Context, peer signing.PublicKey) {
 func (s *Service) compareHistories(ctx context.Context, peer signing.PublicKey) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
-	answer, err := callPeer[status](ctx, s, peer, statusMethod, statusRequest{})
 	state := s.ledger.Current()
-	if err != nil {
+	own := s.buildPosition(state)
+	// Most peers are only behind or ahead, which a short chain shows.
+	short, err := s.fetchSnapshot(ctx, peer, state.Checkpoint(), snapshotRequest{OwnEpoch: own.Header.Epoch, OmitsMembers: true}, &own.Checkpoint)
+	if err != nil && !errors.Is(err, errNoProof) {
 		return 0
 	}
-	if hash, err := state.History.FindHeaderHash(answer.Epoch); err == nil && answer.HeaderHash != nil && *answer.HeaderHash == hash {
+	latest := short.Chain.Latest.Header
+	if hash, err := state.History.FindHeaderHash(latest.Epoch); err == nil && hash == latest.Hash() {
 		s.conflicts.Delete(peer)
 		return 0
 	}
-	own := s.buildPosition(state)
-	isBehindAnchor := own.Header != state.Header
-	if !isBehindAnchor && answer.Epoch > state.Header.Epoch { // Most such peers are only ahead, which a short chain proves.
-		if snapshot, err := s.fetchDescendant(ctx, state, own, peer); err == nil {
-			s.conflicts.Delete(peer)
-			return snapshot.Chain.Latest.Header.Epoch
-		}
+	var decision certificate.Decision
+	s.verifyAnswer(func() { decision, _ = s.ledger.Decide(own, short.Chain) }) // After an error, the whole chain decides.
+	if decision.Action == certificate.Import && own.Header == state.Header {
+		s.conflicts.Delete(peer)
+		return latest.Epoch
 	}
+	return s.compareWholeChain(ctx, peer)
+}
+
+// compareWholeChain is compareHistories for a peer whose epoch does not follow from the server's.
+func (s *Service) compareWholeChain(ctx context.Context, peer signing.PublicKey) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
+	state := s.ledger.Current()
+	own := s.buildPosition(state)
 	chain, decision, err := s.fetchDecision(ctx, own, peer)
-	if err == nil && isBehindAnchor && (decision.Action == certificate.Import || chain.Latest.Header == own.Header) {
+	if err == nil && own.Header != state.Header && (decision.Action == certificate.Import || chain.Latest.Header == own.Header) {
 		// The ledger may be from a backup of a history that the anchor has left.
 		own = s.buildLedgerPosition(state)
 		chain, decision, err = s.fetchDecision(ctx, own, peer)
@@ -235,7 +245,9 @@ func (s *Service) comparePeers(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case peer := <-s.conflictingPeers:
-			s.ComparePeer(ctx, peer)
+			s.comparisonCount.Add(1)
+			s.compareWholeChain(ctx, peer) // Its hint remains, in case it has a descendant.
+			s.comparisonCount.Add(-1)
 		case <-timer.C:
 			timer.Reset(interval)
 			// The first peers are those without a recent failure, which on a fork share it.

@@ -44,8 +44,11 @@ type haltDocument struct {
 // HaltStore keeps, in the data directory, why a server has halted and which recovery its operator has accepted.
 // It is safe for concurrent use, and its zero value is kept in memory only.
 type HaltStore struct {
-	path    string
-	mutex   sync.Mutex
+	path string
+	// mutex serializes the writers of current, and guards hasLeft.
+	mutex sync.Mutex
+	// hasLeft is set by leave, so that a comparison that is still running does not halt the next history.
+	hasLeft bool
 	current atomic.Pointer[haltDocument]
 }
 
@@ -96,7 +99,7 @@ func (d haltDocument) isHalted(epoch uint64) bool {
 func (h *HaltStore) record(epoch uint64, decision certificate.Decision, chain certificate.Chain) (isNew bool, err error) {
 	err = h.update(func(document *haltDocument) bool {
 		awaitsAcceptance := decision.Action == certificate.AwaitAcceptance
-		isNew = !document.isHalted(epoch) || (awaitsAcceptance && document.Reason != decision.Reason)
+		isNew = !h.hasLeft && (!document.isHalted(epoch) || (awaitsAcceptance && document.Reason != decision.Reason))
 		if isNew {
 			document.Reason, document.Generation, document.AwaitsAcceptance = decision.Reason, membership.GetGeneration(epoch), awaitsAcceptance
 			document.Chain = signing.Encode(chain)
@@ -109,6 +112,14 @@ func (h *HaltStore) record(epoch uint64, decision certificate.Decision, chain ce
 // accept records the operator's approval of the recovery whose first header has headerHash. The zero hash withdraws it.
 func (h *HaltStore) accept(headerHash signing.Hash) error {
 	return h.update(func(document *haltDocument) bool { document.AcceptedHeaderHash = headerHash; return true })
+}
+
+// leave ends the halt of a history that the operator gives up, and is otherwise accept.
+func (h *HaltStore) leave(headerHash signing.Hash) error {
+	return h.update(func(document *haltDocument) bool {
+		*document, h.hasLeft = haltDocument{Format: haltFormat, AcceptedHeaderHash: headerHash}, true
+		return true
+	})
 }
 
 // check returns the result of [Service.CheckHalted] for a ledger at epoch.

@@ -261,10 +261,7 @@ func (r Recoverer) Accept(request AcceptRequest) (reason string, err error) {
 	}
 	// The server stays halted while it stops, and halts again if it stops before its anchor has moved.
 	s.changeHistory(change.target, fmt.Errorf("%w: the operator has accepted epoch=%d", change.cause, change.target.Header.Epoch))
-	return change.reason, s.halts.update(func(document *haltDocument) bool {
-		*document = haltDocument{Format: haltFormat, AcceptedHeaderHash: change.firstHeaderHash}
-		return true
-	})
+	return change.reason, s.halts.leave(change.firstHeaderHash)
 }
 
 // acceptedChange describes a move to another history. Its target is nil if there is none.

@@ -164,6 +164,12 @@ func TestAcceptAbandonsOnlyAConflictingHistory(t *testing.T) {
 		if (err != nil) != testCase.isRefused || (reason != "") != (testCase.expected != nil) {
 			t.Errorf("%s: Accept = %q, %v", name, reason, err)
 		} else if testCase.expected != nil {
+			if testCase.peer != nil {
+				voter.compareWith(t, joinMirror(t, mesh, 2, testCase.peer)) // A comparison may end after the command.
+			}
+			if err := voter.halts.check(0); err != nil {
+				t.Errorf("%s: the next start would halt: %v", name, err)
+			}
 			if err := voter.Run(t.Context()); !errors.Is(err, ErrObsoleteLedger) || voter.anchor.Get().Checkpoint.Header != testCase.expected.Current().Header {
 				t.Errorf("%s: Run = %v, expected ErrObsoleteLedger and the accepted anchor", name, err)
 			}

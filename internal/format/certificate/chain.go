@@ -155,11 +155,11 @@ func verifyCertificate(archiveID signing.Hash, known Checkpoint, next Transition
 func CheckSuccession(known, later Header) error {
 	switch distance := later.Epoch - known.Epoch; {
 	case later.RecordHash != known.RecordHash || membership.GetGeneration(later.Epoch) != membership.GetGeneration(known.Epoch):
-		return fmt.Errorf("%w: epoch=%d is of another recovery than the known epoch=%d", ErrInvalid, later.Epoch, known.Epoch)
+		return fmt.Errorf("%w: epoch=%d is of another recovery than the known epoch=%d", ErrConflict, later.Epoch, known.Epoch)
 	case distance == 1 && later.ParentHash != known.Hash():
-		return fmt.Errorf("%w: epoch=%d has parentHash=%s, expected %s", ErrInvalid, later.Epoch, later.ParentHash, known.Hash())
+		return fmt.Errorf("%w: epoch=%d has parentHash=%s, expected %s", ErrConflict, later.Epoch, later.ParentHash, known.Hash())
 	case known.Epoch > 0 && HasAncestry(known) && later.AncestorCount != known.AncestorCount+distance:
-		return fmt.Errorf("%w: epoch=%d has ancestorCount=%d, expected %d", ErrInvalid, later.Epoch, later.AncestorCount, known.AncestorCount+distance)
+		return fmt.Errorf("%w: epoch=%d has ancestorCount=%d, expected %d", ErrConflict, later.Epoch, later.AncestorCount, known.AncestorCount+distance)
 	default:
 		return nil
 	}

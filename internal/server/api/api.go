@@ -50,6 +50,8 @@ type Catchup interface {
 	Ready() <-chan struct{}
 	// FindNewestEpoch asks a few peers, for a bounded time. The ledger may not have that epoch yet.
 	FindNewestEpoch(ctx context.Context) (uint64, error)
+	// CheckHalted returns an error while the server has halted because of another history or a recovery.
+	CheckHalted() error
 	// Certificate returns the certificate of a past epoch.
 	Certificate(ctx context.Context, epoch uint64) (certificate.Certificate, error)
 }

@@ -48,6 +48,9 @@ func (h *Handler) getEpoch(request *http.Request) (any, error) {
 	if epoch > state.Header.Epoch {
 		return nil, newStatusError(http.StatusNotFound, "epoch=%d is after this server's newest epoch=%d", epoch, state.Header.Epoch)
 	}
+	if state.Members.BaseEpochs.IsSkipped(epoch, state.Header.Epoch) {
+		return nil, newStatusError(http.StatusGone, "a recovery has skipped epoch=%d", epoch)
+	}
 	found, err := h.config.Catchup.Certificate(request.Context(), epoch)
 	if errors.Is(err, ledger.ErrNotStored) && request.Context().Err() == nil && !h.config.Ledger.IsRecent(epoch) {
 		return nil, newStatusError(http.StatusGone, "no server asked has the certificate of epoch=%d: after epochCount=%d they keep only those of the last %d epochs "+

@@ -43,6 +43,9 @@ func (h *Handler) BuildStatus() (protocol.StatusReport, error) {
 		OperatorCount: state.Members.StoringOperatorCount(), Repair: h.config.RepairStatus(),
 	}
 	report.SupersededFileCount, report.SupersededByteCount = h.config.Ledger.MeasureSuperseded()
+	if err := h.config.Catchup.CheckHalted(); err != nil {
+		report.HaltReason = err.Error()
+	}
 	if epoch.Epoch > 0 {
 		report.AgeSeconds = max(0, h.config.Gossip.Now().Sub(epoch.Time).Seconds())
 	}

@@ -128,7 +128,9 @@ func (l *Ledger) resolveStored(reference gateway.Reference) resolution {
 	}
 	reference.Path = strings.Clone(reference.Path) // It may be part of a larger request.
 	if reference.Kind == gateway.ByPath {
-		result.file, result.err = resolvePath(state.Tree, result.epoch, reference.Path, reference.Epoch)
+		if result.err = checkNotSkipped(state, reference.Epoch); result.err == nil {
+			result.file, result.err = resolvePath(state.Tree, result.epoch, reference.Path, reference.Epoch)
+		}
 	} else {
 		result.file, result.err = l.resolveHash(reference)
 	}
@@ -136,6 +138,22 @@ func (l *Ledger) resolveStored(reference gateway.Reference) resolution {
 		l.resolutions.store(result.epoch, reference, result.file)
 	}
 	return result
+}
+
+// checkNotSkipped refuses an epoch that a recovery has skipped. A lost history may have had other files in it.
+func checkNotSkipped(state *ledger.State, epoch uint64) error {
+	if state.Members.BaseEpochs.IsSkipped(epoch, state.Header.Epoch) {
+		return fmt.Errorf("epoch=%d was %w: a recovery has skipped it", epoch, gateway.ErrRetired)
+	}
+	return nil
+}
+
+// checkNewerEpoch is checkNotSkipped for a read of epoch from newer, whose membership is unknown.
+func checkNewerEpoch(state *ledger.State, newer *catchup.NewerEpoch, epoch uint64) error {
+	if generation := membership.GetGeneration(newer.Epoch); generation > membership.GetGeneration(state.Header.Epoch) && generation > membership.GetGeneration(epoch) {
+		return fmt.Errorf("a recovery may have skipped epoch=%d: %w", epoch, catchup.ErrBehind)
+	}
+	return checkNotSkipped(state, epoch)
 }
 
 // resolvePath resolves path as of epoch in tree, the manifest of newestEpoch.

@@ -47,7 +47,9 @@ func (l *Ledger) resolveNewest(ctx context.Context, reference gateway.Reference,
 func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference gateway.Reference, local resolution) resolution {
 	result := resolution{epoch: newer.Epoch}
 	if reference.Kind == gateway.ByPath {
-		result.file, result.err = resolvePath(tree, newer.Epoch, reference.Path, reference.Epoch)
+		if result.err = checkNewerEpoch(l.Ledger.Current(), newer, reference.Epoch); result.err == nil {
+			result.file, result.err = resolvePath(tree, newer.Epoch, reference.Path, reference.Epoch)
+		}
 	} else {
 		result.file, result.err = l.locateHash(ctx, newer, tree, reference)
 	}
@@ -117,12 +119,19 @@ func (l *Ledger) locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree
 // listChildren lists one batch, from the ledger if that has query.Epoch.
 func (l *Ledger) listChildren(query gateway.ListQuery) ([]manifest.Child, error) {
 	if newer := l.Catchup.NewerEpoch(); newer != nil && l.Ledger.Current().Header.Epoch < query.Epoch {
+		if err := checkNewerEpoch(l.Ledger.Current(), newer, query.Epoch); err != nil {
+			return nil, err
+		}
 		children, err := listBatch(newer.Tree, query)
 		if err == nil || l.Ledger.Current().Header.Epoch < query.Epoch {
 			return children, err
 		}
 	}
-	return listBatch(l.Ledger.Tree(), query)
+	state := l.Ledger.Current()
+	if err := checkNotSkipped(state, query.Epoch); err != nil {
+		return nil, err
+	}
+	return listBatch(state.Tree, query)
 }
 
 func listBatch(tree manifest.Tree, query gateway.ListQuery) (children []manifest.Child, err error) {

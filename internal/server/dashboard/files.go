@@ -63,10 +63,14 @@ func parseEpoch(query url.Values) (uint64, error) {
 }
 
 func (d *dashboard) buildFiles(current *page, query url.Values) error {
-	archivePath, tree := strings.Trim(query.Get("path"), "/"), d.config.Ledger.Tree()
+	state := d.config.Ledger.Current()
+	archivePath, tree := strings.Trim(query.Get("path"), "/"), state.Tree
 	epoch, err := parseEpoch(query)
 	if err != nil {
 		return err
+	}
+	if state.Members.BaseEpochs.IsSkipped(epoch, state.Header.Epoch) {
+		return pageError{fmt.Errorf("a recovery has skipped epoch %d", epoch), http.StatusGone}
 	}
 	var entry manifest.Entry
 	isFile := false

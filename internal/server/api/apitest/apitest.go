@@ -262,6 +262,8 @@ func (p peers) FindNewestEpoch(context.Context) (uint64, error) {
 	return 0, nil
 }
 
+func (peers) CheckHalted() error { return nil }
+
 func (p peers) Ready() <-chan struct{} {
 	ready := make(chan struct{})
 	if !p.server.IsStarting.Load() {

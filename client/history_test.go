@@ -1,0 +1,49 @@
+package client_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+)
+
+// readFork returns the options of a client that has read epoch 3 of a fork, and another history with as many epochs.
+func readFork(t *testing.T) (original *apitest.Mesh, options client.Options) {
+	original, fork := apitest.Start(t, 1), apitest.Start(t, 1)
+	for _, path := range []string{"first", "second", "third"} {
+		original.Publish(map[string][]byte{"saved/" + path: {1}})
+		fork.Publish(map[string][]byte{"lost/" + path: {2}})
+	}
+	options = client.Options{StateDirectory: t.TempDir()}
+	checkRead(t, openReader(t, fork, options), "lost/third", []byte{2})
+	return original, options
+}
+
+func TestClientRefusesEveryEpochOfAnotherHistoryOfItsVoters(t *testing.T) {
+	t.Parallel()
+	original, options := readFork(t)
+	for range 4 {
+		_, err := openReader(t, original, options).Resolve(t.Context(), "saved/first", 0)
+		if !errors.Is(err, client.ErrVerification) || !strings.Contains(err.Error(), "another history") {
+			t.Errorf("Resolve at epoch=%d = %v, expected ErrVerification for another history", original.Source.Current().Header.Epoch, err)
+		}
+		original.Source.Advance()
+	}
+}
+
+func TestClientCacheKeepsAnAbandonedFork(t *testing.T) {
+	t.Parallel()
+	original, options := readFork(t)
+	original.Source.Recover(certificate.Record{Generation: 1})
+	for range 2 {
+		reader := openReader(t, original, options)
+		checkRead(t, reader, "saved/third", []byte{1})
+		if _, err := reader.Resolve(t.Context(), "lost/third", 0); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("Resolve of a lost file = %v, expected ErrNotFound", err)
+		}
+		original.Source.Advance()
+	}
+}
