@@ -50,7 +50,7 @@ groups:
         expr: mirrormesh_anchor_write_failed == 1
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "The anchor file cannot be written, so an old data directory would go undetected. Run `mirrormesh doctor`."}
+        annotations: {summary: "The anchor file cannot be written, so this server neither votes nor stores a lock as a witness. Run `mirrormesh doctor`."}
       - alert: MirrormeshDamagedObjects
         expr: increase(mirrormesh_storage_damaged_objects_total[1d]) > 0
         labels: {severity: warning}

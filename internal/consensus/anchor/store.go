@@ -13,6 +13,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
@@ -147,6 +148,11 @@ func (s *Store) SaveVoting(voting epoch.Anchor, parent certificate.Checkpoint, c
 		return fmt.Errorf("epoch=%d precedes the recovery record of epoch=%d, which this server has signed", voting.LockEpoch, minEpoch)
 	}
 	return err
+}
+
+// RecordStop sets [trustfile.Anchor.StoppedAt]. A failure only delays the next start.
+func (s *Store) RecordStop(now time.Time) {
+	_ = s.update(func(anchor *trustfile.Anchor) { anchor.StoppedAt = now.UTC() })
 }
 
 // StopVotingBefore ends for good the voting in epochs before firstEpoch. The caller signs the

@@ -3,6 +3,7 @@ package trustfile
 import (
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
@@ -33,6 +34,8 @@ type Anchor struct {
 	Voting         epoch.Anchor
 	// MinVotingEpoch is the first epoch of the last recovery record that the server has signed, or 0.
 	MinVotingEpoch uint64
+	// StoppedAt is the local time at which the server last stopped as a sole voter without a witness, or zero.
+	StoppedAt time.Time
 }
 
 // CheckVoting returns an error if the server must sign nothing while the voters decide epoch.
@@ -53,6 +56,7 @@ type anchorDocument struct {
 	LostHeaderHash signing.Hash                 `json:"lost_header_hash,omitzero"`
 	Voting         epoch.Anchor                 `json:"voting,omitzero"`
 	MinVotingEpoch uint64                       `json:"min_voting_epoch,omitempty"`
+	StoppedAt      time.Time                    `json:"stopped_at,omitzero"`
 }
 
 // GetAnchorPath returns the anchor file of the server whose key is in keyFile. Its directory holds
@@ -73,7 +77,7 @@ func (a Anchor) Encode() []byte {
 	return textfile.EncodeJSON(anchorDocument{
 		Format: anchorFormat, ArchiveID: a.ArchiveID, Epoch: header.Epoch, HeaderHash: header.Hash(),
 		Peers: a.PeerAddresses, Checkpoint: signing.Encode(checkpoint), LostHeaderHash: a.LostHeaderHash,
-		Voting: a.Voting, MinVotingEpoch: a.MinVotingEpoch,
+		Voting: a.Voting, MinVotingEpoch: a.MinVotingEpoch, StoppedAt: a.StoppedAt,
 	})
 }
 
@@ -105,6 +109,6 @@ func LoadAnchor(path string, archiveID signing.Hash) (Anchor, error) {
 	checkpoint := certificate.Checkpoint{Header: header, Voters: stored.NextVoters}
 	return Anchor{
 		ArchiveID: archiveID, Checkpoint: checkpoint, Commits: stored.Certificate.Commits, PeerAddresses: document.Peers,
-		LostHeaderHash: document.LostHeaderHash, Voting: document.Voting, MinVotingEpoch: document.MinVotingEpoch,
+		LostHeaderHash: document.LostHeaderHash, Voting: document.Voting, MinVotingEpoch: document.MinVotingEpoch, StoppedAt: document.StoppedAt,
 	}, nil
 }

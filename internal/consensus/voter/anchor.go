@@ -29,24 +29,21 @@ func resendAnchorCertificate(ctx context.Context, config Config) {
 	}
 }
 
-// computeRestoreDelay returns how long self waits at its start before it votes on state, whose header is age old.
-// A sole voter without a witness cannot tell a snapshot of its machine from a restart, and learns of later voters only
-// when they dial it. While it runs, its epoch is never much older than epochInterval.
-func computeRestoreDelay(state *ledger.State, self signing.PublicKey, age, epochInterval time.Duration) time.Duration {
-	isAlone := slices.Equal(state.Voters, membership.VoterSet{self}) && len(state.Members.Witnesses) == 0
-	if !isAlone || state.Header.Epoch%membership.EpochsPerGeneration == 0 {
-		return 0
-	}
-	return min(max(age.Abs()-epochInterval, 0), epochInterval/2)
+// isAlone reports whether self certifies the epoch after state without any other server.
+func isAlone(state *ledger.State, self signing.PublicKey) bool {
+	return slices.Equal(state.Voters, membership.VoterSet{self}) && len(state.Members.Witnesses) == 0
 }
 
-// waitForOtherVoters returns after the restore delay, or once a peer has supplied a later epoch. Its error is that of ctx.
+// waitForOtherVoters is the restore delay, and returns the error of ctx. A voter that is alone cannot tell a snapshot of
+// its machine from a restart, and learns of later voters only when they dial it. The archive can have gained those only
+// since it is last known to have run, so it waits for as long, up to half an epoch interval, or until it has a later epoch.
 func waitForOtherVoters(ctx context.Context, config Config) error {
 	state := config.Ledger.Current()
-	delay := computeRestoreDelay(state, config.Key.Public(), config.Now().Sub(state.Header.Time()), config.Policy.EpochInterval)
-	if delay > 0 {
-		config.Logger.Info("the only voter has been stopped for long, and waits for servers that may know later epochs", "delay", delay)
+	if !isAlone(state, config.Key.Public()) || state.Header.Epoch%membership.EpochsPerGeneration == 0 {
+		return nil
 	}
+	delay := min(time.Since(state.Header.Time()).Abs(), time.Since(config.Anchor.Get().StoppedAt).Abs(), config.Policy.EpochInterval/2)
+	config.Logger.Info("the only voter waits for servers that may know later epochs", "delay", delay)
 	select {
 	case <-ctx.Done():
 	case <-state.Superseded():

@@ -279,6 +279,9 @@ func (s *Service) Run(ctx context.Context) error {
 		s.loopSequence.Add(1)
 		select {
 		case <-ctx.Done():
+			if isAlone(s.parent, s.key) {
+				s.config.Anchor.RecordStop(time.Now())
+			}
 			return nil
 		case event = <-s.events:
 		case entry := <-s.enqueued:

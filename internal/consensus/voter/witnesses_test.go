@@ -143,11 +143,12 @@ func TestIsolatedSnapshotForks(t *testing.T) {
 func TestSnapshotOfTheOnlyServerForksAfterTheRestoreDelay(t *testing.T) {
 	runCluster(t, 1, 1, nil, func(c *cluster) {
 		c.saveFile(0, noTimeout)
+		time.Sleep(c.archive.Genesis.Policy.EpochInterval / 2)
 		snapshot := c.copyServer(0)
 		c.saveFile(0, noTimeout) // A prompt restart has no delay.
 		saved := c.servers[0].ledger.Current().Header
 		c.servers[0].stop()
-		time.Sleep(time.Hour)
+		time.Sleep(c.archive.Genesis.Policy.EpochInterval / 2)
 		c.servers[0] = snapshot
 		c.start(0)
 		c.requireNoSave(0, c.archive.Genesis.Policy.EpochInterval/2-time.Second)
