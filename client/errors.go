@@ -19,6 +19,8 @@ var (
 	// ErrRetired means that the file was in the archive and has been retired.
 	// It is matched by every [*RetiredError].
 	ErrRetired = errors.New("retired")
+	// ErrSkippedEpoch means that a recovery has skipped an epoch, which a lost history may have had. It wraps [ErrRetired].
+	ErrSkippedEpoch = fmt.Errorf("%w: a recovery has skipped this epoch, and a lost history may have had it", ErrRetired)
 	// ErrUnavailable means that no server gave an answer. A later attempt may succeed.
 	ErrUnavailable = download.ErrUnavailable
 	// ErrUnconfirmed means that the answer depends on which epoch is the newest, and that no server

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,17 +51,32 @@ func newUnconfirmedError(epoch uint64) error {
 }
 
 // SelectEpoch returns the result of [Client.FindNewestEpoch] if epoch is 0. Otherwise it returns an Epoch with only
-// that Number, once c has verified it. For a later epoch the error wraps [ErrUnknownEpoch] or [ErrUnconfirmed].
-// Whether a version has been retired depends on the newest epoch, so c advances to that too.
+// that Number, once c has verified it. For a later epoch the error wraps [ErrUnknownEpoch] or [ErrUnconfirmed],
+// and for a lost one [ErrSkippedEpoch]. Whether a version has been retired depends on the newest epoch, so c advances to that too.
 func (c *Client) SelectEpoch(ctx context.Context, epoch uint64) (Epoch, error) {
 	if epoch != 0 && epoch <= c.checkpoint().Header.Epoch {
-		return Epoch{Number: epoch}, c.updateExpiredCheckpoint(ctx)
+		err := c.updateExpiredCheckpoint(ctx)
+		return Epoch{Number: epoch}, cmp.Or(err, c.checkSkippedEpoch(ctx, epoch))
 	}
 	newest, err := c.FindNewestEpoch(ctx)
 	if err != nil || epoch == 0 {
 		return newest, err
 	}
-	return Epoch{Number: epoch}, newest.checkEpoch(epoch)
+	return Epoch{Number: epoch}, cmp.Or(newest.checkEpoch(epoch), c.checkSkippedEpoch(ctx, epoch))
+}
+
+// checkSkippedEpoch returns an error if a recovery before the checkpoint has skipped epoch. A walk
+// as of that epoch would show the recovery's base in its place.
+func (c *Client) checkSkippedEpoch(ctx context.Context, epoch uint64) error {
+	newestEpoch := c.epochs.newest.Load().Header.Epoch
+	if epoch == 0 || epoch > newestEpoch || !c.members.Load().BaseEpochs.IsSkipped(epoch, newestEpoch) {
+		return nil
+	}
+	members, err := c.fetchCheckpointMembership(ctx) // One from before the recovery calls its whole generation skipped.
+	if err == nil && members.BaseEpochs.IsSkipped(epoch, c.checkpoint().Header.Epoch) {
+		err = fmt.Errorf("epoch %d: %w", epoch, ErrSkippedEpoch)
+	}
+	return err
 }
 
 // updateExpiredCheckpoint finds the newest epoch if the checkpoint has expired. If no server answers

@@ -209,10 +209,14 @@ func (c *Client) continueWalk(ctx context.Context, query protocol.Query, previou
 		}
 	}
 	pending := c.prepareQuery(query, c.checkpoint(), heldPages)
-	if pending.local != nil {
-		return pending.local, nil
+	result, err := pending.local, error(nil)
+	if result == nil {
+		result, err = c.askPending(ctx, pending)
 	}
-	return c.askPending(ctx, pending)
+	if err == nil {
+		err = c.checkSkippedEpoch(ctx, query.AsOf)
+	}
+	return result, err
 }
 
 // tree returns the manifest of v, limited to the pages that its walk read.

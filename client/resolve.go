@@ -117,6 +117,9 @@ func (c *Client) resolveRemotely(ctx context.Context, request lookup) (resolutio
 	if !isDecided() && result.isFresh && target.path == "" {
 		result, err = c.pollOperators(ctx, target)
 	}
+	if err == nil {
+		err = c.checkSkippedEpoch(ctx, request.epoch)
+	}
 	if err != nil {
 		return resolution{}, fmt.Errorf("resolve %s: %w", target, err)
 	}

@@ -65,6 +65,9 @@ func (c *Client) findCachedFile(request lookup) (File, error) {
 		}
 		epoch = 0
 	}
+	if epoch != 0 && c.members.Load().BaseEpochs.IsSkipped(epoch, header.Epoch) {
+		return File{}, ErrSkippedEpoch
+	}
 	entry, isFound, err := manifest.Tree{Root: header.ManifestRoot, Source: c.pages}.Lookup(path, cmp.Or(epoch, manifest.NewestEpoch))
 	if err != nil {
 		return File{}, err

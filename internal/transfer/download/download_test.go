@@ -176,20 +176,6 @@ func TestFailedReadReportsItsVerifiedPrefix(t *testing.T) {
 	}
 }
 
-func TestStaleClaimNeedsANewerEpoch(t *testing.T) {
-	for _, size := range []int{0, 5000} {
-		object := newTestObject(size)
-		mirror := object.startMirror(t, sendStatus(http.StatusConflict, EpochHeader, "9"))
-		for epoch, expected := range map[uint64]bool{8: true, 9: false} {
-			query := ObjectQuery{Object: object.Object, Span: content.Span{Length: object.Size}, Path: "a b&c", Epoch: epoch}
-			err := newTestDownloader(t, Options{}).Probe(t.Context(), mirror.Mirror, query, false)
-			if stale, ok := errors.AsType[*StaleError](err); ok != expected || ok && stale.Epoch != 9 {
-				t.Errorf("size=%d epoch=%d: error = %v, expected stale=%v", size, epoch, err, expected)
-			}
-		}
-	}
-}
-
 func TestBusyMirrorIsAskedAgainAfterRetryAfter(t *testing.T) {
 	object := newTestObject(5000)
 	var hasRefused atomic.Bool

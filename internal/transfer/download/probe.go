@@ -55,7 +55,7 @@ func (d *Downloader) Probe(ctx context.Context, mirror Mirror, query ObjectQuery
 		}
 	}
 	err := d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
-	if failed, ok := errors.AsType[*Error](err); ok && IsLongPath(query.Path) {
+	if failed, ok := errors.AsType[*Error](err); ok && isLongPath(query.Path) {
 		if refusal, ok := errors.AsType[*StatusError](failed.Failures[0].Err); ok && refusal.Status == http.StatusRequestURITooLong {
 			query.Path, query.Epoch = "", 0
 			return d.probe(ctx, d.options.AuditKey, mirror, query, isPlain)
@@ -82,8 +82,8 @@ func (p *connectionPool) checkListener(ctx context.Context, baseURL string) erro
 	return err
 }
 
-// IsLongPath reports whether a proxy may refuse a request that names path.
-func IsLongPath(path string) bool {
+// isLongPath reports whether a proxy may refuse a request that names path.
+func isLongPath(path string) bool {
 	return len("%00")*len(path) > maxRequiredPathBytes && measureEncodedPath(path) > maxRequiredPathBytes
 }
 
@@ -100,12 +100,14 @@ func (d *Downloader) SpotCheck(ctx context.Context, key signing.PrivateKey, mirr
 }
 
 func (d *Downloader) probe(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery, isPlain bool) error {
-	verified, err := d.probeObject(ctx, key, mirror, query)
+	readerQuery := query
+	readerQuery.Path, readerQuery.Epoch = "", 0 // No reader names the path.
+	verified, err := d.probeObject(ctx, key, mirror, readerQuery)
 	defer verified.release()
 	if err == nil && isPlain && query.Span.Length > 0 {
 		err = d.probePlain(ctx, mirror, &query, verified.buffer.data)
 		if err != nil && query.Path != "" {
-			// The path may have changed between the two reads.
+			// The path may have changed since query.Epoch.
 			repeated, repeatError := d.probeObject(ctx, key, mirror, query)
 			repeated.release()
 			if errors.Is(repeatError, ErrStale) {

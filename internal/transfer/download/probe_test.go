@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -88,17 +87,38 @@ func TestProbeReadsByIDAfterStatus414ForLongPathOnly(t *testing.T) {
 		"long path with spaces":     {strings.Repeat("研 ", 690), object.data, nil},
 		"short path":                {"short", object.data, ErrUnavailable},
 	} {
-		objects := object.newHandler(t, new(mockMirror), sendBody)
-		mirror := startPlainMirror(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if strings.Contains(request.RequestURI, url.QueryEscape(test.path)) {
+		mirror := startPlainMirror(t, object.newHandler(t, new(mockMirror), sendBody), func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasPrefix(request.URL.Path, "/files/") {
 				writer.WriteHeader(http.StatusRequestURITooLong)
 			} else {
-				objects.ServeHTTP(writer, request)
+				_, _ = writer.Write(test.plainData)
 			}
-		}), func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(test.plainData) })
+		})
 		query := ObjectQuery{Object: object.Object, Span: content.Span{Length: object.Size}, Path: test.path, Epoch: 1}
 		if err := newTestDownloader(t, Options{}).Probe(t.Context(), mirror, query, true); !errors.Is(err, test.expected) {
 			t.Errorf("%s: err=%v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+func TestProbeNamesThePathOnlyToExplainAFailedPlainRead(t *testing.T) {
+	object := newTestObject(5000)
+	objects := object.newHandler(t, new(mockMirror), func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		if request.URL.Query().Has("path") {
+			sendStatus(http.StatusConflict, EpochHeader, "9")(writer, request, body)
+		} else {
+			sendBody(writer, request, body)
+		}
+	})
+	mirror := startPlainMirror(t, objects, func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, object.Size)) })
+	for _, test := range []struct {
+		epoch    uint64
+		isPlain  bool
+		expected error
+	}{{8, false, nil}, {8, true, ErrStale}, {9, true, ErrVerification}} {
+		query := ObjectQuery{Object: object.Object, Span: content.Span{Length: object.Size}, Path: "a b&c", Epoch: test.epoch}
+		if err := newTestDownloader(t, Options{}).Probe(t.Context(), mirror, query, test.isPlain); !errors.Is(err, test.expected) {
+			t.Errorf("epoch=%d isPlain=%t: err=%v, expected %v", test.epoch, test.isPlain, err, test.expected)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +45,8 @@ type ClientSeries struct {
 	Dial testnet.DialFunc
 	// ReadsPerClient is the number of reads that a client starts before a new one replaces it; 0 is no limit.
 	ReadsPerClient int
+	// MarkedCount, if set, counts the reads that no freshness certificate covered.
+	MarkedCount *atomic.Int64
 
 	mutex   sync.Mutex
 	current *countedClient
@@ -68,6 +71,9 @@ func (s *ClientSeries) Read(ctx context.Context, request Request, output io.Writ
 	}
 	defer current.activeReads.Done()
 	result, err := current.Read(ctx, request.Reference, options, output)
+	if result.File.IsUnconfirmed && s.MarkedCount != nil {
+		s.MarkedCount.Add(1)
+	}
 	return result.MirrorURL, err
 }
 

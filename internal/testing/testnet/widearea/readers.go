@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 )
@@ -44,9 +45,9 @@ type readers struct {
 func (r *run) openReaders(group readerGroup) *readers {
 	g := &readers{run: r, group: group, warmCount: max(1, int(0.5+warmClientsPerServer*float64(r.state.Topology.ServerCount)*group.share))}
 	for index := range g.warmCount + newReaderCount {
-		series := &load.ClientSeries{Archive: r.archive, Dial: r.state.NewReaderDialer(group.region, index)}
+		series := &load.ClientSeries{Archive: r.archive, Dial: r.state.NewReaderDialer(group.region, index), MarkedCount: &r.markedCounts[kindWarm]}
 		if index >= g.warmCount {
-			series.ReadsPerClient = 1
+			series.ReadsPerClient, series.MarkedCount = 1, &r.markedCounts[kindOneShot]
 		}
 		g.series = append(g.series, series)
 		g.httpClients = append(g.httpClients, &http.Client{Transport: &http.Transport{
@@ -76,10 +77,10 @@ func (g *readers) performRead(ctx context.Context, index int, read request) (mir
 	case g.IsPeer:
 		checker.expected = zeroReader{}
 		url := fmt.Sprintf("%s/%s/%s", g.formatPeerURL(g.findRedirectorHost()), testnet.RegionNames[g.group.region], read.file.Path)
-		mirrorURL, err = fetchPlain(ctx, g.httpClients[readerIndex], url, read.formatRange(), checker)
+		mirrorURL, err = g.fetchPlain(ctx, g.httpClients[readerIndex], url, read.formatRange(), checker)
 	case read.kind == kindPlain:
 		url := g.selectPlainMirror(index, read.offset).PublicURL + "/files/" + read.file.Path
-		mirrorURL, err = fetchPlain(ctx, g.httpClients[readerIndex], url, read.formatRange(), checker)
+		mirrorURL, err = g.fetchPlain(ctx, g.httpClients[readerIndex], url, read.formatRange(), checker)
 	default:
 		mirrorURL, err = g.series[readerIndex].Read(ctx, load.Request{Reference: read.file.Path, ByteRange: read.formatRange()}, checker)
 	}
@@ -122,7 +123,7 @@ func (g *readers) selectPlainMirror(index int, offset time.Duration) testnet.Ser
 }
 
 // fetchPlain does what `curl -L` does, and returns the last URL.
-func fetchPlain(ctx context.Context, httpClient *http.Client, url, byteRange string, output io.Writer) (string, error) {
+func (g *readers) fetchPlain(ctx context.Context, httpClient *http.Client, url, byteRange string, output io.Writer) (string, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return url, err
@@ -135,6 +136,9 @@ func fetchPlain(ctx context.Context, httpClient *http.Client, url, byteRange str
 		return url, err
 	}
 	defer func() { _ = response.Body.Close() }() // Read errors are reported below.
+	if response.Header.Get(protocol.UnconfirmedHeader) != "" {
+		g.markedCounts[kindPlain].Add(1)
+	}
 	switch response.StatusCode {
 	case http.StatusOK, http.StatusPartialContent:
 		buffer := bufferPool.Get().(*[bufferBytes]byte)

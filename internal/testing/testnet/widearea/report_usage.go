@@ -117,6 +117,15 @@ func (r *Report) writeTotals(output io.Writer) {
 	if r.scenario.IsPeer {
 		return
 	}
+	fmt.Fprint(output, "marked answers:")
+	for kind := range kindSave {
+		var markedCount int64
+		for _, result := range r.results {
+			markedCount += result.MarkedCounts[kind]
+		}
+		fmt.Fprintf(output, " %s %d", kind, markedCount)
+	}
+	fmt.Fprintln(output)
 	p50, p99 := r.saves.computePercentiles((*sample).countLatency)
 	fmt.Fprintf(output, "saves: %d, p50 %s ms, p99 %s ms, %d failed\n", len(r.saves), formatLatency(p50), formatLatency(p99), len(r.saves.selectSamples(isFailed)))
 	if r.scenario.IsReadersOnly {

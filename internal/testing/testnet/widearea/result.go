@@ -44,6 +44,8 @@ type Result struct {
 	MachineCount int
 	Samples      []sample
 	Servers      []serverUsage
+	// MarkedCounts holds, for each kind of reader, the answers that no freshness certificate covered.
+	MarkedCounts [kindSave]int64
 	// BusyFraction is the use of all the machine's cores. OwnCPUTime is that of the load generator.
 	BusyFraction float64
 	OwnCPUTime   time.Duration

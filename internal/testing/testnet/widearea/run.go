@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,8 @@ type run struct {
 	archive   *client.Archive
 	traces    map[readerGroup][]request
 	startTime time.Time
+	// markedCounts becomes Result.MarkedCounts.
+	markedCounts [kindSave]atomic.Int64
 }
 
 // Run performs this machine's part of scenario; every machine calls it. It writes the results to
@@ -214,6 +217,9 @@ func (r *run) measureLoad(ctx context.Context, result *Result, record *recording
 	result.addWarning(err)
 	result.HasEquipmentFailed = err != nil
 	result.StartTime, result.Samples = r.startTime, samples
+	for kind := range kindSave {
+		result.MarkedCounts[kind] = r.markedCounts[kind].Load()
+	}
 	if r.IsCoordinator() {
 		result.Members, result.Faults = r.state.Servers, r.faults
 	}
