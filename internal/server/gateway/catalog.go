@@ -122,6 +122,8 @@ type Replica interface {
 	// ResolveLocally is Resolve without a freshness certificate. It also
 	// returns the epoch of its answer.
 	ResolveLocally(reference Reference) (File, uint64, error)
+	// IsStaged reports whether the holders must store an object that no reader can find.
+	IsStaged(id content.ID) bool
 }
 
 // HolderReader is a Catalog that reads from the holders itself. A Gateway with

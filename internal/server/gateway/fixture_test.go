@@ -66,6 +66,8 @@ func (c *fakeCatalog) setMirrors(servers ...*testServer) {
 	}
 }
 
+func (*fakeCatalog) IsStaged(content.ID) bool { return false }
+
 func (c *fakeCatalog) ResolveLocally(reference Reference) (File, uint64, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

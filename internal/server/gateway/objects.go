@@ -47,7 +47,7 @@ func (g *Gateway) checkObjectQuery(r *request, query *download.ObjectQuery) (fil
 	}
 	r.addHeader(download.EpochHeader, strconv.FormatUint(epoch, 10))
 	switch {
-	case errors.Is(err, ErrNotFound):
+	case errors.Is(err, ErrNotFound), errors.Is(err, ErrRetired) && query.Token.Purpose == download.PurposeRepair && g.replica.IsStaged(query.Object.ID):
 		return File{Object: query.Object}, nil
 	case err == nil && file.Object.Size != query.Object.Size:
 		err = newStatusError(http.StatusBadRequest, "size=%d, but object %s has %d bytes", query.Object.Size, query.Object.ID, file.Object.Size)

@@ -33,6 +33,8 @@ type Tokens struct {
 type credential struct {
 	class       pacing.Class
 	isPublisher bool
+	// isRepairer marks an active server that reads an object in order to hold it.
+	isRepairer bool
 	// isAuditor lifts the operator's block list.
 	isAuditor bool
 }
@@ -50,7 +52,7 @@ func (t *Tokens) verify(query *download.ObjectQuery, server signing.PublicKey) c
 	operator, isMember := t.FindOperator(signer)
 	switch {
 	case isMember && !isAudit:
-		return credential{class: pacing.Reserved}
+		return credential{class: pacing.Reserved, isRepairer: true}
 	case isMember && t.allowAudit(operator):
 		return credential{class: pacing.Audit, isAuditor: t.IsAuditor(signer)}
 	case !isAudit || !t.IsPublisher(signer):

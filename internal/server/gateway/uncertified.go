@@ -8,8 +8,9 @@ import (
 
 // resolveUnlisted decides on a read of an object that the local manifest lacks. Either an epoch that
 // this server has yet to receive certifies it, or it is an upload, which only a publisher may read.
+// A repair may also read a staged one.
 func (g *Gateway) resolveUnlisted(r *request, query *download.ObjectQuery, credential credential) (File, error) {
-	if credential.isPublisher {
+	if credential.isPublisher || (credential.isRepairer && g.replica.IsStaged(query.Object.ID)) {
 		return File{Object: query.Object}, nil
 	}
 	if !g.hasLocalCopy(query.Object) {
