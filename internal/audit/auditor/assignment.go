@@ -220,7 +220,7 @@ func (s *Service) observeClaim(d *auditAssignment, target *audit.Target, now tim
 		return
 	}
 	hasNewShards := !inventory.Shards.Equal(d.baseline.Shards)
-	hasNewFiles := len(d.baseline.Missing) > len(inventory.Missing) || !s.selectGrowth(inventory, &d.baseline).isEmpty()
+	hasNewFiles := len(d.baseline.Missing) > len(inventory.Missing) || !s.files.selectGrowth(inventory, &d.baseline).isEmpty()
 	if hasNewShards || (hasNewFiles && s.schedule.admitEarlyAudit(now)) {
 		d.auditAt(now.Add(s.computeReportDelay()))
 	}

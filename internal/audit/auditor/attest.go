@@ -185,7 +185,7 @@ func (s *Service) compareStatements(next *attestation.Statement, now time.Time) 
 	isSameClaim := last.Inventory.HasSameClaim(&next.Inventory)
 	clockStep := next.Time().Sub(last.Time()) - now.Sub(a.signedAt)
 	switch {
-	case next.Inventory.Epoch < last.Inventory.Epoch, !isSameClaim && s.isRetraction(&last.Inventory, &next.Inventory):
+	case next.Inventory.Epoch < last.Inventory.Epoch, !isSameClaim && s.files.isRetraction(&last.Inventory, &next.Inventory):
 		return urgencyRetraction
 	case next.Scrubbing != last.Scrubbing, next.Full != last.Full, next.LedgerStalled != last.LedgerStalled, next.Draining != last.Draining,
 		clockStep.Abs() > s.config.Policy.AttestationMinInterval, now.Sub(a.signedAt) > 2*s.config.Policy.AttestationInterval:
@@ -196,7 +196,7 @@ func (s *Service) compareStatements(next *attestation.Statement, now time.Time) 
 		return urgencyEarly
 	case next.Inventory.Epoch > max(last.Inventory.Epoch, a.checkedEpoch):
 		a.checkedEpoch = next.Inventory.Epoch
-		if len(s.listShards(next.Inventory.Shards, last.Inventory.Epoch)) > 0 {
+		if len(s.files.listShards(next.Inventory.Shards, last.Inventory.Epoch)) > 0 {
 			return urgencyEarly
 		}
 	}

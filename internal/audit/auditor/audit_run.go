@@ -77,7 +77,7 @@ func (e *auditRun) run(ctx context.Context) {
 	if !e.checkDeferredSamples() {
 		return
 	}
-	covered := e.service.selectCovered(&e.inventory, e.inventory.Shards)
+	covered := e.service.files.selectCovered(&e.inventory, e.inventory.Shards)
 	reads, err := e.drawPublicReads(covered)
 	e.err = err
 	if err != nil {

@@ -72,7 +72,7 @@ func (e *auditRun) timeTransfer(ctx context.Context) (shortest time.Duration, is
 }
 
 func (e *auditRun) drawPiece() (download.ObjectQuery, bool) {
-	covered := e.service.selectCovered(&e.inventory, e.inventory.Shards)
+	covered := e.service.files.selectCovered(&e.inventory, e.inventory.Shards)
 	for range maxRedrawFactor {
 		object, found, err := e.drawObject(covered, true)
 		if err == nil && found && object.Size >= audit.RateProbeBytes {

@@ -33,18 +33,32 @@ func (p *population) addParts(shard uint32, epochs, gap attestation.EpochRange) 
 	}
 }
 
-// selectCovered returns the files of shards that inventory covers, Missing aside.
-func (s *Service) selectCovered(inventory *attestation.Inventory, shards attestation.ShardSet) population {
-	return s.selectAdded(inventory, shards, 0)
+// fileSelector resolves inventories against the ledger.
+type fileSelector struct{ config *Config }
+
+// listShards returns the shards of set that have live files and gained a file after afterEpoch.
+func (f fileSelector) listShards(set attestation.ShardSet, afterEpoch uint64) []uint32 {
+	var shards []uint32
+	for shard := range set.All() {
+		if summary := f.config.Ledger.ShardSummary(shard); summary.FileCount > 0 && summary.LastAddedEpoch > afterEpoch {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
-func (s *Service) selectAdded(inventory *attestation.Inventory, shards attestation.ShardSet, afterEpoch uint64) population {
+// selectCovered returns the files of shards that inventory covers, Missing aside.
+func (f fileSelector) selectCovered(inventory *attestation.Inventory, shards attestation.ShardSet) population {
+	return f.selectAdded(inventory, shards, 0)
+}
+
+func (f fileSelector) selectAdded(inventory *attestation.Inventory, shards attestation.ShardSet, afterEpoch uint64) population {
 	p := population{afterEpoch: afterEpoch}
 	if inventory.Epoch <= afterEpoch {
 		return p
 	}
-	for _, shard := range s.listShards(shards, afterEpoch) {
-		epochs := attestation.EpochRange{First: afterEpoch + 1, Last: min(inventory.Epoch, s.config.Ledger.ShardSummary(shard).LastAddedEpoch)}
+	for _, shard := range f.listShards(shards, afterEpoch) {
+		epochs := attestation.EpochRange{First: afterEpoch + 1, Last: min(inventory.Epoch, f.config.Ledger.ShardSummary(shard).LastAddedEpoch)}
 		if gap := inventory.FindGap(shard); gap.Last < epochs.First || gap.First > epochs.Last {
 			p.shards = append(p.shards, shard)
 		} else {
@@ -55,21 +69,21 @@ func (s *Service) selectAdded(inventory *attestation.Inventory, shards attestati
 }
 
 // selectGrowth returns the files of the shards of baseline that inventory covers and baseline does not, Missing aside.
-func (s *Service) selectGrowth(inventory, baseline *attestation.Inventory) population {
+func (f fileSelector) selectGrowth(inventory, baseline *attestation.Inventory) population {
 	shards := inventory.Shards.Intersect(baseline.Shards)
-	p := s.selectAdded(inventory, shards, baseline.Epoch)
-	for _, shard := range s.listShards(baseline.Incomplete.Intersect(shards), 0) {
+	p := f.selectAdded(inventory, shards, baseline.Epoch)
+	for _, shard := range f.listShards(baseline.Incomplete.Intersect(shards), 0) {
 		filled := baseline.FindGap(shard)
-		filled.Last = min(filled.Last, baseline.Epoch, inventory.Epoch, s.config.Ledger.ShardSummary(shard).LastAddedEpoch)
+		filled.Last = min(filled.Last, baseline.Epoch, inventory.Epoch, f.config.Ledger.ShardSummary(shard).LastAddedEpoch)
 		p.addParts(shard, filled, inventory.FindGap(shard))
 	}
 	return p
 }
 
 // isRetraction reports whether next withdraws a file, or a shard with files, that last claimed. It is true after an error.
-func (s *Service) isRetraction(last, next *attestation.Inventory) bool {
-	shardBits := s.config.Policy.ShardBits
-	if len(s.listShards(last.Shards.Subtract(next.Shards), 0)) > 0 {
+func (f fileSelector) isRetraction(last, next *attestation.Inventory) bool {
+	shardBits := f.config.Policy.ShardBits
+	if len(f.listShards(last.Shards.Subtract(next.Shards), 0)) > 0 {
 		return true
 	}
 	for shard := range next.Incomplete.Intersect(last.Shards).All() {
@@ -78,7 +92,7 @@ func (s *Service) isRetraction(last, next *attestation.Inventory) bool {
 			continue
 		}
 		isWithdrawn := false
-		err := s.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
+		err := f.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
 			isWithdrawn = record.IsLive() && gap.Contains(record.AddedEpoch) && last.Covers(record.Object.ID, record.AddedEpoch, shardBits)
 			return !isWithdrawn
 		})
@@ -90,7 +104,7 @@ func (s *Service) isRetraction(last, next *attestation.Inventory) bool {
 		if last.IsMissing(id) {
 			return false
 		}
-		record, found, err := s.config.Ledger.LookupID(id)
+		record, found, err := f.config.Ledger.LookupID(id)
 		return err != nil || (found && last.Covers(id, record.AddedEpoch, shardBits))
 	})
 }

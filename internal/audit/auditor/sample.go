@@ -21,17 +21,6 @@ func newPrivateRandom() *rand.Rand {
 	return rand.New(rand.NewChaCha8(seed))
 }
 
-// listShards returns the shards of set that have live files and gained a file after afterEpoch.
-func (s *Service) listShards(set attestation.ShardSet, afterEpoch uint64) []uint32 {
-	var shards []uint32
-	for shard := range set.All() {
-		if summary := s.config.Ledger.ShardSummary(shard); summary.FileCount > 0 && summary.LastAddedEpoch > afterEpoch {
-			shards = append(shards, shard)
-		}
-	}
-	return shards
-}
-
 func (e *auditRun) drawChunk(object content.Object) probe {
 	return probe{challenge.Sample{ID: object.ID, Index: e.random.Int64N(content.ChunkCount(object.Size))}, object.Size}
 }
@@ -79,9 +68,9 @@ func (e *auditRun) drawNewlyClaimed(probes []probe) ([]probe, error) {
 	if e.startedAt.Before(e.suspectUntil) && e.remainingSampleCount == 0 {
 		count = policy.RecoverySampleCount
 	}
-	probes, err := e.drawProbes(probes, s.selectCovered(&e.inventory, e.inventory.Shards.Subtract(e.baseline.Shards)), count)
+	probes, err := e.drawProbes(probes, s.files.selectCovered(&e.inventory, e.inventory.Shards.Subtract(e.baseline.Shards)), count)
 	if err == nil {
-		probes, err = e.drawProbes(probes, s.selectGrowth(&e.inventory, &e.baseline), policy.SampleCount)
+		probes, err = e.drawProbes(probes, s.files.selectGrowth(&e.inventory, &e.baseline), policy.SampleCount)
 	}
 	if err != nil {
 		return nil, err

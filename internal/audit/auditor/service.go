@@ -41,6 +41,7 @@ type Service struct {
 	canSign                             atomic.Bool
 	needsScrub, isScrubbing, isFetching atomic.Bool
 
+	files   fileSelector
 	tracker sharedTracker
 	// The goroutine of Run owns the rest.
 	schedule      schedule
@@ -68,6 +69,7 @@ func New(config Config) (*Service, error) {
 		tracker:  sharedTracker{tracker: audit.NewTracker(config.Ledger.Current().Members, config.Policy)},
 		schedule: newSchedule(config.Policy), attester: newAttester(config.Policy),
 	}
+	s.files = fileSelector{&s.config}
 	failures, err := loadFailures(config.DataDirectory)
 	if err != nil {
 		s.logger.Warn("ignoring the stored protocol violations", "file", failureFileName, "error", err)

@@ -51,7 +51,7 @@ func (e *auditRun) runTrial(ctx context.Context, plan audit.TrialPlan) audit.Tri
 // listTrialShards returns the claimed shards that have files and other holders.
 func (e *auditRun) listTrialShards(plan audit.TrialPlan) (shards []audit.TrialShard) {
 	s, snapshot := e.service, e.service.Snapshot()
-	for _, shard := range s.listShards(e.inventory.Shards, 0) {
+	for _, shard := range s.files.listShards(e.inventory.Shards, 0) {
 		listed := audit.TrialShard{Shard: shard, FileCount: int(s.config.Ledger.ShardSummary(shard).FileCount)}
 		// A copy is a source as soon as it is claimed, which during a repair is well before its audit.
 		for _, holder := range snapshot.ShardClaimants(shard) {

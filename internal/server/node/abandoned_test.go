@@ -38,7 +38,7 @@ func (m *machine) storeExpiredUpload(data []byte) {
 	m.storeObject(data)
 	store, err := objectstore.Open(m.joinPath("data"), objectstore.Options{})
 	m.require(err)
-	store.Pin(0, 1, []content.ID{content.DescribeBytes(data).ID}).Close()
+	store.Pin(0, 1, []content.ID{content.DescribeBytes(data).ID}, nil).Close()
 	for _, path := range append(m.listPaths("pins/*"), m.getObjectPath(data)) {
 		m.require(os.Chtimes(path, time.Time{}, time.Now().Add(-100*time.Hour)))
 	}

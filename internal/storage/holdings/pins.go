@@ -25,7 +25,7 @@ func (p pinKeeper) pinOffer(offer protocol.UploadOffer) *objectstore.Pin {
 	if offer.Condition != (changeset.Condition{}) {
 		condition = signing.Encode(offer.Condition)
 	}
-	return p.store.PinWithCondition(uploadEpoch, offer.LastValidEpoch, ids, condition)
+	return p.store.Pin(uploadEpoch, offer.LastValidEpoch, ids, condition)
 }
 
 // estimatePublisherEpoch returns the epoch at which a publisher asks for a receipt with lastValidEpoch.

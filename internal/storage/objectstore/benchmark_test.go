@@ -68,7 +68,7 @@ func benchmarkBatches(b *testing.B, fileSystem FileSystem, storeCount, objectCou
 		var group errgroup.Group
 		for storeIndex, store := range stores {
 			group.Go(func() (err error) {
-				pin, batch, data := store.Pin(0, 1, ids), store.NewBatch(), buffers[storeIndex]
+				pin, batch, data := store.Pin(0, 1, ids, nil), store.NewBatch(), buffers[storeIndex]
 				defer pin.Close()
 				for index, object := range objects {
 					binary.LittleEndian.PutUint64(data, uint64(first+index))

@@ -106,13 +106,8 @@ func (s *Store) recoverPin(name string) string {
 
 // Pin protects ids from the moment that it returns, and writes the pin in the background. The
 // caller passes it to [Batch.Commit], which waits until it is durable, and then calls [Pin.Close].
-// uploadEpoch is only recorded, for [Store.VisitPinned].
-func (s *Store) Pin(uploadEpoch, lastValidEpoch uint64, ids []content.ID) *Pin {
-	return s.PinWithCondition(uploadEpoch, lastValidEpoch, ids, nil)
-}
-
-// PinWithCondition is [Store.Pin] that also stores condition, for [Store.EndPins].
-func (s *Store) PinWithCondition(uploadEpoch, lastValidEpoch uint64, ids []content.ID, condition []byte) *Pin {
+// uploadEpoch is only recorded, for [Store.VisitPinned], and condition, which may be empty, for [Store.EndPins].
+func (s *Store) Pin(uploadEpoch, lastValidEpoch uint64, ids []content.ID, condition []byte) *Pin {
 	data := make([]byte, 0, len(ids)*idSize+len(condition))
 	for _, id := range ids {
 		data = append(data, id[:]...)

@@ -20,7 +20,7 @@ func TestReadErrorDeletesNoPinWhoseRenameWasLost(t *testing.T) {
 		}
 		return store
 	}
-	openStore().Pin(0, 10, []content.ID{{1}}).Close()
+	openStore().Pin(0, 10, []content.ID{{1}}, nil).Close()
 	directory := path.Join(objectstoretest.Directory, "pins")
 	names, err := disk.List(directory)
 	if err != nil || disk.Rename(path.Join(directory, names[0]), path.Join(directory, names[0]+".new")) != nil {

@@ -55,7 +55,7 @@ func openOnDisk(t testing.TB, disk *objectstoretest.Disk) *objectstore.Store {
 
 // putObjects stores objects under a pin of lastValidEpoch, as an upload does.
 func putObjects(store *objectstore.Store, lastValidEpoch uint64, objects ...testObject) (err error) {
-	pin, batch := store.Pin(0, lastValidEpoch, listIDs(objects)), store.NewBatch()
+	pin, batch := store.Pin(0, lastValidEpoch, listIDs(objects), nil), store.NewBatch()
 	defer pin.Close()
 	for _, object := range objects {
 		if batch.AddStored(object.Object) != nil {

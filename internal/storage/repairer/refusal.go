@@ -30,10 +30,7 @@ type blockScan struct {
 func (s *Service) MarkRefusedShards(flags attestation.ShardFlags) attestation.ShardFlags {
 	refused := s.refusedShards.Load()
 	if refused == nil { // Until the first scan has succeeded, any shard may have a blocked file.
-		refused = new(s.listCappedShards())
-		if s.blocked.Load() != nil {
-			refused = new(s.listShardsAbove(-1))
-		}
+		refused = new(s.listRefusedShards(s.blocked.Load() != nil))
 	}
 	if len(*refused) == 0 {
 		return flags
@@ -59,7 +56,7 @@ func (s *Service) trackRefusals(ctx context.Context) {
 			s.config.Logger.Warn("cannot find the blocked files", "error", err)
 		}
 		if err == nil || s.refusedShards.Load() != nil {
-			s.refusedShards.Store(new(slices.Concat(scan.shards, s.listCappedShards())))
+			s.refusedShards.Store(new(slices.Concat(scan.shards, s.listRefusedShards(false))))
 		}
 		if wakeup.Sleep(ctx, s.pollInterval) != nil {
 			return
@@ -67,17 +64,11 @@ func (s *Service) trackRefusals(ctx context.Context) {
 	}
 }
 
-func (s *Service) listCappedShards() []uint32 {
-	if remainingBytes, isCapped := s.config.GetMonthlyBudget(); isCapped {
-		return s.listShardsAbove(remainingBytes)
-	}
-	return nil
-}
-
-// listShardsAbove returns the shards whose live files exceed byteCount.
-func (s *Service) listShardsAbove(byteCount int64) (shards []uint32) {
-	for shard := range uint32(s.config.Policy.ShardCount()) {
-		if s.config.Ledger.ShardSummary(shard).ByteCount > byteCount {
+// listRefusedShards returns the shards that exceed the monthly budget, or every shard if refusesAll is set.
+func (s *Service) listRefusedShards(refusesAll bool) (shards []uint32) {
+	remainingBytes, isCapped := s.config.GetMonthlyBudget()
+	for shard := uint32(0); (isCapped || refusesAll) && int(shard) < s.config.Policy.ShardCount(); shard++ {
+		if refusesAll || s.config.Ledger.ShardSummary(shard).ByteCount > remainingBytes {
 			shards = append(shards, shard)
 		}
 	}
