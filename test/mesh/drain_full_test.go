@@ -27,9 +27,9 @@ func TestDrainBesideAFullServerStopsNoSave(t *testing.T) {
 	}
 }
 
-// Among 3 operators at format 2, a save needs a receipt from each.
+// Among 3 operators, a save needs a receipt from each.
 func TestDrainOfAWholeOperatorStopsNoSave(t *testing.T) {
-	mesh := startMesh(t, testnet.Topology{OperatorCount: 3, ServerCount: 6, ShardBits: 3, Format: 2})
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 3, ServerCount: 6, ShardBits: 3})
 	mesh.publishAndWait("data", 3, dataset.FixedSize(2000))
 	voter := mesh.State().Servers[2]
 	draining := mesh.State().Select(func(server testnet.Server) bool { return server.Operator == voter.Operator })
