@@ -23,7 +23,7 @@ func (c *Client) ChangeMembership(ctx context.Context, change MembershipChange) 
 	if _, err := c.Refresh(ctx); err != nil {
 		return Epoch{}, err
 	}
-	err := c.certifyChange(ctx, changeset.Change{Membership: &signed}, defaultCertifyTimeout, nil, func(ctx context.Context) (bool, error) {
+	err := c.certifyChange(ctx, changeset.Change{Membership: &signed}, func(ctx context.Context) (bool, error) {
 		members, err := c.fetchCheckpointMembership(ctx)
 		if err != nil {
 			return false, err

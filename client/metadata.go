@@ -61,10 +61,10 @@ func (c *Client) fetchChain(ctx context.Context, base certificate.Checkpoint) (c
 	})
 }
 
-// fetchChainUntil returns a verified chain from the genesis to epoch.
-func (c *Client) fetchChainUntil(ctx context.Context, epoch uint64) (certificate.Chain, error) {
+// fetchChainUntil returns a verified chain from base to epoch.
+func (c *Client) fetchChainUntil(ctx context.Context, base certificate.Checkpoint, epoch uint64) (certificate.Chain, error) {
 	return askServers(ctx, c, func(ctx context.Context, target *server) (certificate.Chain, error) {
-		verified, err := c.fetchChainParts(ctx, target, certificate.GenesisCheckpoint(c.genesis), epoch)
+		verified, err := c.fetchChainParts(ctx, target, base, epoch)
 		if actual := verified.Checkpoint.Header.Epoch; err == nil && actual != epoch {
 			err = fmt.Errorf("the chain ends at epoch=%d, expected %d", actual, epoch)
 		}

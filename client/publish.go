@@ -293,7 +293,7 @@ func (c *Client) FetchSaveCertificate(ctx context.Context, files []PublishedFile
 // FetchSaveCertificateAt is [Client.FetchSaveCertificate] for files that were in epoch, such as that of a
 // [PublishResult]. Servers can prove the files of a past epoch for some minutes after its end.
 func (c *Client) FetchSaveCertificateAt(ctx context.Context, files []PublishedFile, epoch uint64) ([]byte, error) {
-	chain, err := c.fetchChainUntil(ctx, epoch)
+	chain, err := c.fetchChainUntil(ctx, certificate.GenesisCheckpoint(c.genesis), epoch)
 	if err != nil {
 		return nil, fmt.Errorf("fetch the save certificate of epoch=%d: %w", epoch, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -24,6 +25,8 @@ var errPlanOutdated = errors.New("another publisher changed a path after the pla
 type draft struct {
 	// body lacks the last valid epoch and the nonce until the first attempt.
 	body changeset.Publication
+	// base is the checkpoint of its first attempt, from which the chain to its epoch is short.
+	base certificate.Checkpoint
 	// extraTimeout is the time that the voters may need for it beyond the publisher's timeout.
 	extraTimeout time.Duration
 	// retryCount counts the attempts in which no server decided it.
@@ -37,12 +40,13 @@ type draft struct {
 // may call it again after an error that isRetryableRejection accepts.
 func (p *Publisher) certifyPublication(ctx context.Context, pending *draft, receipts []changeset.AttachedReceipt) error {
 	c := p.client
-	epoch := c.Epoch().Number
+	base := c.checkpoint()
+	epoch := base.Header.Epoch
 	if precondition := pending.body.Precondition; precondition != nil && membership.GetGeneration(precondition.Epoch) < membership.GetGeneration(epoch) {
 		return fmt.Errorf("%w: the archive was recovered after epoch=%d", errPlanOutdated, precondition.Epoch)
 	}
 	if pending.body.LastValidEpoch <= epoch {
-		pending.body.LastValidEpoch = epoch + c.genesis.Policy.ValidEpochCount
+		pending.base, pending.body.LastValidEpoch = base, epoch + c.genesis.Policy.ValidEpochCount
 		_, _ = rand.Read(pending.body.Nonce[:]) // It never fails.
 	}
 	files := changeset.SignPublication(p.key, c.archiveID, epoch, pending.body)
@@ -59,7 +63,7 @@ func (c *Client) findCertifiedEpoch(ctx context.Context, pending *draft) Epoch {
 	if newest := c.Epoch(); newest.Number == number {
 		return newest
 	}
-	chain, err := c.fetchChainUntil(ctx, number)
+	chain, err := c.fetchChainUntil(ctx, pending.base, number)
 	if err != nil {
 		return Epoch{Number: number}
 	}
@@ -112,7 +116,7 @@ func (v *publicationVerifier) isCertified(ctx context.Context) (bool, error) {
 func (v *publicationVerifier) proveRejection(ctx context.Context, change changeset.Change, rejection *changeset.Rejection) (isProvable bool, _ error) {
 	var isProven bool
 	var err error
-	switch rejection.Code { //nolint:exhaustive // No proof shows the others.
+	switch rejection.Code {
 	case changeset.CodeFenced:
 		if isProven, err = v.proveFence(ctx, *change.Files.BaseEpoch, rejection); isProven {
 			return true, errFenced

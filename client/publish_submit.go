@@ -96,8 +96,8 @@ type submission struct {
 }
 
 // certifyChange submits change, which is no publication, until hasEffect confirms it.
-func (c *Client) certifyChange(ctx context.Context, change changeset.Change, timeout time.Duration, _ []string, hasEffect effectVerifier) error {
-	return c.submitChange(ctx, change, submitOptions{hasEffect, timeout, &upload.Link{}, new(atomic.Int64)})
+func (c *Client) certifyChange(ctx context.Context, change changeset.Change, hasEffect effectVerifier) error {
+	return c.submitChange(ctx, change, submitOptions{hasEffect, defaultCertifyTimeout, &upload.Link{}, new(atomic.Int64)})
 }
 
 // submitChange submits change until the verifier of options has its outcome, or several servers have rejected it.

@@ -97,7 +97,7 @@ func FuzzChangeReplyAloneNeverConfirmsAChange(f *testing.F) {
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		requestCount := replaceReply(mesh.Servers[0], protocol.ChangesRoute, reply)
 		publisher := openReader(t, mesh, client.Options{}).NewPublisher(mesh.Source.Archive.PublisherKey)
-		files, err := publisher.PlanRetirement(t.Context(), "file", client.RetireOptions{})
+		files, err := publisher.PlanRetirement(t.Context(), "file", client.RetireOptions{DryRun: true})
 		if err != nil {
 			t.Fatal(err)
 		}
