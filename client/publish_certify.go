@@ -46,7 +46,7 @@ func (p *Publisher) certifyPublication(ctx context.Context, pending *draft, rece
 		return fmt.Errorf("%w: the archive was recovered after epoch=%d", errPlanOutdated, precondition.Epoch)
 	}
 	if pending.body.LastValidEpoch <= epoch {
-		pending.base, pending.body.LastValidEpoch = base, epoch + c.genesis.Policy.ValidEpochCount
+		pending.base, pending.body.LastValidEpoch = base, epoch+c.genesis.Policy.ValidEpochCount
 		_, _ = rand.Read(pending.body.Nonce[:]) // It never fails.
 	}
 	files := changeset.SignPublication(p.key, c.archiveID, epoch, pending.body)

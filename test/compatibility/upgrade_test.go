@@ -124,9 +124,10 @@ func (m *upgradedMesh) startRecorder(binaryDirectory string, recorderSeed uint64
 	}
 }
 
-func (m *upgradedMesh) checkRecords(paths ...string) {
+// checkRecord judges one record alone. The checker would extend the last observations of one over the time until the next.
+func (m *upgradedMesh) checkRecord(path string) {
 	program := filepath.Join(m.currentDirectory, testnet.TestnetBinaryName)
-	output, err := exec.CommandContext(m.t.Context(), program, append([]string{"check"}, paths...)...).CombinedOutput()
+	output, err := exec.CommandContext(m.t.Context(), program, "check", path).CombinedOutput()
 	m.t.Logf("%s", output)
 	if err != nil {
 		m.t.Errorf("check: %v", err)
@@ -134,13 +135,13 @@ func (m *upgradedMesh) checkRecords(paths ...string) {
 }
 
 // recordWorkload runs the client library of one version while every server stays verified, and allows it no failure.
-func (m *upgradedMesh) recordWorkload(phase, binaryDirectory string, recorderSeed uint64) (recordPath string) {
+func (m *upgradedMesh) recordWorkload(phase, binaryDirectory string, recorderSeed uint64) {
 	stopRecorder := m.startRecorder(binaryDirectory, recorderSeed)
 	m.requireAllStayVerified(phase)
 	stopTime := time.Now()
-	recordPath = stopRecorder()
+	recordPath := stopRecorder()
 	requireNoFailure(m.t, recordPath, stopTime)
-	return recordPath
+	m.checkRecord(recordPath)
 }
 
 // replacePrograms stops every server, and starts each from the current build.
@@ -168,7 +169,7 @@ func (m *upgradedMesh) downloadArchive() string {
 // The manual's procedure: stop every server, replace the programs, start the servers, and upgrade the format.
 func TestUpgradeKeepsEveryFileAndPromise(t *testing.T) {
 	m := startReleasedMesh(t, 10, 14)
-	releaseRecord := m.recordWorkload("released", m.releaseDirectory, *seed)
+	m.recordWorkload("released", m.releaseDirectory, *seed)
 	// A save follows every change that the stopped recorder left pending.
 	sourcePath, certificatePath := filepath.Join(t.TempDir(), "source"), filepath.Join(t.TempDir(), "certificate.json")
 	requireSuccess(t, os.WriteFile(sourcePath, []byte("saved"), 0o600))
@@ -193,7 +194,7 @@ func TestUpgradeKeepsEveryFileAndPromise(t *testing.T) {
 
 	m.runProduct("admin", "upgrade", "--key", m.State().AdminKey, "--yes")
 	checkStoredData("new format")
-	m.checkRecords(releaseRecord, m.recordWorkload("new workload", m.currentDirectory, *seed+1))
+	m.recordWorkload("new workload", m.currentDirectory, *seed+1)
 }
 
 // isInterruptedWrite reports whether the only error of a recent write is that its recorder was stopped at stopTime.
