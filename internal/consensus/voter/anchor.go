@@ -37,12 +37,16 @@ func isAlone(state *ledger.State, self signing.PublicKey) bool {
 // waitForOtherVoters is the restore delay, and returns the error of ctx. A voter that is alone cannot tell a snapshot of
 // its machine from a restart, and learns of later voters only when they dial it. The archive can have gained those only
 // since it is last known to have run, so it waits for as long, up to half an epoch interval, or until it has a later epoch.
-func waitForOtherVoters(ctx context.Context, config Config) error {
+func waitForOtherVoters(ctx context.Context, config Config, startedAt time.Time) error {
 	state := config.Ledger.Current()
 	if !isAlone(state, config.Key.Public()) || state.Header.Epoch%membership.EpochsPerGeneration == 0 {
 		return nil
 	}
-	delay := min(time.Since(state.Header.Time()).Abs(), time.Since(config.Anchor.Get().StoppedAt).Abs(), config.Policy.EpochInterval/2)
+	downtime := min(startedAt.Sub(state.Header.Time()).Abs(), startedAt.Sub(config.Anchor.Get().StoppedAt).Abs())
+	delay := min(downtime, config.Policy.EpochInterval/2) - time.Since(startedAt)
+	if delay <= 0 {
+		return nil
+	}
 	config.Logger.Info("the only voter waits for servers that may know later epochs", "delay", delay)
 	select {
 	case <-ctx.Done():

@@ -257,7 +257,7 @@ func (s *Service) Run(ctx context.Context) error {
 		return nil
 	case <-s.config.Ready:
 	}
-	if waitForOtherVoters(ctx, s.config) != nil {
+	if waitForOtherVoters(ctx, s.config, s.startedAt) != nil {
 		return nil
 	}
 	s.workers.Go(func() { s.claimVotes(ctx) })

@@ -17,6 +17,8 @@ type Status struct {
 	Epoch uint64      `json:"epoch"`
 	Round uint64      `json:"round"`
 	Phase epoch.Phase `json:"phase"`
+	// IsStarting is set until the server has caught up, and its restore delay has passed.
+	IsStarting bool `json:"-"`
 	// IsStalled is set if the epoch is overdue or this server cannot vote in it.
 	IsStalled bool `json:"stalled"`
 	// Explanation says what this server waits for, in one sentence.
@@ -87,7 +89,7 @@ func (s *Service) Status() Status {
 	describeQuorum := func() string { return describeQuorum(state.Members, status.MissingVoters) }
 	switch historyError := s.config.checkVoting(state.Header.Epoch + 1); {
 	case status.Phase == "":
-		status.Epoch, status.Phase = state.Header.Epoch+1, epoch.PhaseRestarting
+		status.Epoch, status.Phase, status.IsStarting = state.Header.Epoch+1, epoch.PhaseRestarting, true
 		status.Explanation = "this server has restarted and votes once it has the newest epoch, and as the only voter at most half an epoch interval later"
 	case saveError != nil:
 		status.IsStalled, status.Explanation = true, "this server cannot save its voting state: "+saveError.Error()

@@ -111,6 +111,7 @@ func TestWitnessStoresALargeChangeWithoutAFetch(t *testing.T) {
 	var sentBytes atomic.Int64
 	runCluster(t, 1, 2, limitUplinks(2<<20, &sentBytes), func(c *cluster) {
 		c.waitForWitnesses(10*time.Second, 1)
+		time.Sleep(time.Second) // A witness that is still in Restart fetches the lock that it is told of.
 		change := c.newLargeChange(3000)
 		c.submit(0, change, resumeTimeout)
 		if copyCount := int(sentBytes.Load()) / len(signing.Encode(change)); copyCount != 1 {

@@ -60,8 +60,12 @@ func describeServiceStatus(n *node, s *Services) Status {
 	}
 	select {
 	case <-s.Catchup.Ready():
-		result := convertAuditStatus(status)
-		if voting := s.Voter.Status(); voting.Phase == epoch.PhaseIncomplete {
+		result, voting := convertAuditStatus(status), s.Voter.Status()
+		if voting.IsStarting {
+			return Status{stateCatchingUp, "This server is the only voter, and waits for servers that may know later epochs. It marks its answers meanwhile.",
+				"Wait for as long as it was stopped, and at most for half an epoch interval."}
+		}
+		if voting.Phase == epoch.PhaseIncomplete {
 			result.Remedy = fmt.Sprintf("Saving has stopped: %s.", voting.Explanation)
 		}
 		return result
