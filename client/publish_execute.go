@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -10,7 +11,7 @@ import (
 // execute certifies the plan, and returns the publication that completed it. That one has the
 // precondition, and so fences every path of the call. No earlier one changes the manifest, unless the call is incremental.
 func (p *publication) execute(ctx context.Context) (final *draft, _ error) {
-	isPlanned := false
+	isPlanned, owner := false, newStageOwner(p.client)
 	err := retryOutdatedPlan(p.Timeout, func() (err error) {
 		if isPlanned && !p.summary.isLarge { // Otherwise the calls below plan again.
 			err = p.planAgain(ctx)
@@ -21,7 +22,7 @@ func (p *publication) execute(ctx context.Context) (final *draft, _ error) {
 		switch {
 		case err != nil:
 		case p.summary.isLarge:
-			final, err = stagePlan(ctx, p)
+			final, err = stagePlan(ctx, p, owner)
 		default:
 			final, err = p.saveBatch(ctx, p.summary.pending, p.buildFinalBody(p.summary.used.encodedBytes))
 		}
@@ -84,8 +85,8 @@ func formatStageName(p *publication) string {
 }
 
 // stagePlan plans again, makes the call's stage hold exactly the operations of that plan, and commits it.
-func stagePlan(ctx context.Context, p *publication) (*draft, error) {
-	stage := openStageWriter(ctx, p.Publisher, formatStageName(p))
+func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) (*draft, error) {
+	stage := openStageWriter(ctx, p.Publisher, formatStageName(p), owner)
 	defer stage.close()
 	body := changeset.Publication{Stage: stage.newBatchChange()}
 	// A plan with few changes among many files has few in each part, so a batch spans parts.
@@ -125,8 +126,10 @@ func stagePlan(ctx context.Context, p *publication) (*draft, error) {
 	if err == nil {
 		err = p.checkSources(ctx)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("stage %q, which no reader sees and which repeating the command resumes: %w", stage.id.Name, err)
+	if errors.Is(err, ErrConflict) || errors.Is(err, errPlanOutdated) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; no reader sees the staged files, and repeating the command resumes", err)
 	}
 	return stage.commit(ctx, p.buildFinalBody(0))
 }

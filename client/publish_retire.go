@@ -183,13 +183,13 @@ func (p *Publisher) Retire(ctx context.Context, files []File, reason string) (Ep
 		return Epoch{}, err
 	}
 	sorted := slices.SortedFunc(slices.Values(files), func(left, right File) int { return left.key().Compare(right.key()) })
-	if len(sorted) > 0 {
+	if owner := newStageOwner(p.client); len(sorted) > 0 {
 		err := p.changeVersions(ctx, changeset.Retire, sorted, func(pending []File) error {
 			operations := make([]changeset.Operation, len(pending))
 			for index, file := range pending {
 				operations[index] = changeset.Operation{Kind: changeset.Retire, Path: file.Path, Prior: file.version(), Reason: reason}
 			}
-			return certifyOperations(ctx, p, "retire from "+sorted[0].Path, operations)
+			return certifyOperations(ctx, p, "retire from "+sorted[0].Path, owner, operations)
 		})
 		if err != nil {
 			return Epoch{}, err

@@ -87,6 +87,7 @@ func scanRows[T any](ctx context.Context, c *Client, prefix string, timeout time
 type stageWriter struct {
 	publisher *Publisher
 	id        changeset.StageID
+	owner     changeset.StageOwner
 	hasher    changeset.StageHasher
 	removals  *batcher[manifest.Key]
 	// next yields the staged operations. It is ahead of the call, so it never meets the call's own batches.
@@ -98,8 +99,13 @@ type stageWriter struct {
 	hasStaged bool
 }
 
-func openStageWriter(ctx context.Context, p *Publisher, name string) *stageWriter {
-	w := &stageWriter{publisher: p, id: changeset.StageID{Publisher: p.key.Public(), Name: name}}
+// newStageOwner returns the owner of a call that begins to stage now. The call keeps it when it plans again.
+func newStageOwner(c *Client) changeset.StageOwner {
+	return changeset.StageOwner{Epoch: c.Epoch().Number, UnixNano: time.Now().UnixNano()}
+}
+
+func openStageWriter(ctx context.Context, p *Publisher, name string, owner changeset.StageOwner) *stageWriter {
+	w := &stageWriter{publisher: p, owner: owner, id: changeset.StageID{Publisher: p.key.Public(), Name: name}}
 	w.removals = newBatcher(streamingLimits, func(key manifest.Key) (int, int64) { return maxDeletionBytes + len(key.Path), 0 }, func(keys []manifest.Key) error {
 		change := w.newBatchChange()
 		change.Removed = keys
@@ -112,7 +118,7 @@ func openStageWriter(ctx context.Context, p *Publisher, name string) *stageWrite
 }
 
 func (w *stageWriter) newBatchChange() *changeset.StageChange {
-	return &changeset.StageChange{Action: changeset.StageBatch, Name: w.id.Name}
+	return &changeset.StageChange{Action: changeset.StageBatch, Name: w.id.Name, Owner: w.owner}
 }
 
 // removeBefore removes the staged operations that precede key.
@@ -156,14 +162,14 @@ func (w *stageWriter) commit(ctx context.Context, body changeset.Publication) (*
 }
 
 // certifyOperations certifies operations, which have no object and ascend by their prior keys, in one epoch.
-func certifyOperations(ctx context.Context, p *Publisher, stageName string, operations []changeset.Operation) error {
+func certifyOperations(ctx context.Context, p *Publisher, stageName string, owner changeset.StageOwner, operations []changeset.Operation) error {
 	measure := func(operation changeset.Operation) (int, int64) {
 		return maxDeletionBytes + len(operation.Path) + len(operation.Reason), 0
 	}
 	if len(splitBatches(operations, singleLimits, measure)) <= 1 {
 		return p.certifyPublication(ctx, &draft{body: changeset.Publication{Operations: operations}}, nil)
 	}
-	stage := openStageWriter(ctx, p, stageName)
+	stage := openStageWriter(ctx, p, stageName, owner)
 	defer stage.close()
 	var missing []changeset.Operation
 	for _, operation := range operations {

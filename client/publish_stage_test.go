@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -133,7 +134,15 @@ func TestCommitNeverMixesWithAnotherCommand(t *testing.T) {
 		interfere func(*stagingMesh)
 		expected  error
 	}{
-		"same stage":  {func(mesh *stagingMesh) { mesh.Source.Stage("publish data/", changesettest.Add("data/other", nil)) }, nil},
+		"earlier command": {func(mesh *stagingMesh) {
+			mesh.Source.Advance(mesh.Source.SignStageChange(changeset.StageChange{Action: changeset.StageDiscard, Name: "publish data/"}))
+			mesh.Source.Stage("publish data/", changesettest.Add("data/other", nil))
+		}, nil},
+		"later command": {func(mesh *stagingMesh) {
+			later := changeset.StageChange{Action: changeset.StageBatch, Name: "publish data/", Owner: changeset.StageOwner{Epoch: mesh.Source.Current().Header.Epoch}}
+			mesh.Source.Advance(mesh.Source.SignStageChange(later, changesettest.Add("data/other", nil)))
+			mesh.Publish(map[string][]byte{"unrelated": nil})
+		}, client.ErrConflict},
 		"extra path":  {func(mesh *stagingMesh) { mesh.Publish(map[string][]byte{"data/other": nil}) }, client.ErrConflict},
 		"other bytes": {func(mesh *stagingMesh) { mesh.Publish(map[string][]byte{"data/index": nil, "unrelated": nil}) }, client.ErrConflict},
 		"later fence": {func(mesh *stagingMesh) {
@@ -150,6 +159,20 @@ func TestCommitNeverMixesWithAnotherCommand(t *testing.T) {
 				t.Errorf("Publish = %.300v with fileCount=%d, expected %v and %d", err, actual, test.expected, expectedCount)
 			}
 		})
+	}
+}
+
+func TestOneOfTwoConcurrentLargeCommandsWithOneKeyIsSaved(t *testing.T) {
+	mesh, results := startStagingMesh(t), make(chan error)
+	for _, name := range []string{"first", "second"} {
+		go func() {
+			_, err := mesh.publisher.Publish(t.Context(), listLongFiles(name, 0, largeFileCount), replaceDirectory)
+			results <- err
+		}()
+	}
+	errs := []error{<-results, <-results}
+	if actual := mesh.Source.Current().Header.FileCount; !slices.Contains(errs, nil) || !errors.Is(errors.Join(errs...), client.ErrConflict) || actual != largeFileCount+1 {
+		t.Errorf("Publish = %.300v with fileCount=%d, expected one success, one conflict and %d", errs, actual, largeFileCount+1)
 	}
 }
 

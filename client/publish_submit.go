@@ -265,7 +265,7 @@ func isRetryableRejection(err error) bool {
 }
 
 func explainRejection(rejection error) error {
-	if typed, ok := errors.AsType[*changeset.Rejection](rejection); ok && typed.Code == changeset.CodePathConflict {
+	if typed, ok := errors.AsType[*changeset.Rejection](rejection); ok && (typed.Code == changeset.CodePathConflict || typed.Code == changeset.CodeStage) {
 		return fmt.Errorf("%w: %w", ErrConflict, rejection)
 	}
 	return fmt.Errorf("the mesh refused the change: %w", rejection)

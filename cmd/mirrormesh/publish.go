@@ -162,7 +162,7 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 		options.MaxListedCount = maxPrintedFileCount
 	}
 	files := listSourceFiles(tree, sourcePath, flags.archivePath)
-	meter := startProgress(command.ErrOrStderr(), "saved")
+	meter := startProgress(command.ErrOrStderr(), "stored")
 	meter.totalFileCount.Store(tree.FileCount)
 	meter.totalByteCount.Store(tree.ByteCount)
 	options.OnProgress = func(fileCount int, byteCount int64) {

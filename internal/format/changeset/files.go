@@ -51,7 +51,7 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 		return Publication{}, err
 	}
 	if publication.Stage != nil { // The commit judges the paths, since another batch may delete what is in their way.
-		return publication, checkStageLimits(s, StageID{change.Publication.Signer, publication.Stage.Name}, publication)
+		return publication, checkStageChange(s, StageID{change.Publication.Signer, publication.Stage.Name}, publication)
 	}
 	return publication, s.checkAdditions(operations)
 }

@@ -25,7 +25,7 @@ const (
 	CodePrecondition Code = "precondition"
 	// CodeFenced: a publication that was certified after the base epoch has Path in its [Precondition].
 	CodeFenced Code = "fenced"
-	// CodeStage: the stage does not have the contents that its commit names.
+	// CodeStage: the stage does not have the contents that its commit names, or has a later owner than a batch.
 	CodeStage Code = "stage"
 	// CodePathConflict: Path would be both a file and a directory.
 	CodePathConflict Code = "path-conflict"

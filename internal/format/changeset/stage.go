@@ -1,6 +1,7 @@
 package changeset
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 	"unicode/utf8"
@@ -46,6 +47,19 @@ type StageChange struct {
 	Removed []manifest.Key `cbor:"3,keyasint,omitempty"`
 	// Contents, in a commit, must describe the staged operations. So a commit never applies those of another command.
 	Contents StageContents `cbor:"4,keyasint,omitzero"`
+	// Owner, in a batch, names its command. It must not precede that of the stage, which it then becomes.
+	Owner StageOwner `cbor:"5,keyasint,omitzero"`
+}
+
+// StageOwner orders the commands that write one stage, by the epoch and then the time at which each began to.
+// Without it, two commands with different sources could overwrite each other's operations for ever.
+type StageOwner struct {
+	Epoch    uint64 `cbor:"1,keyasint"`
+	UnixNano int64  `cbor:"2,keyasint"`
+}
+
+func (o StageOwner) precedes(other StageOwner) bool {
+	return cmp.Or(cmp.Compare(o.Epoch, other.Epoch), cmp.Compare(o.UnixNano, other.UnixNano)) < 0
 }
 
 // StageContents identifies the operations of a stage.
@@ -71,6 +85,8 @@ func validateStageChange(publication Publication) error {
 		return fmt.Errorf("removedCount=%d exceeds the limit of %d", len(change.Removed), maxFormat2OperationCount)
 	case (change.Action == StageCommit) != (change.Contents != StageContents{}):
 		return fmt.Errorf("action=%d: a commit, and nothing else, has contents", change.Action)
+	case change.endsStage() && change.Owner != StageOwner{}:
+		return fmt.Errorf("action=%d has no owner", change.Action)
 	case change.Action != StageCommit && publication.Precondition != nil:
 		return fmt.Errorf("action=%d has no precondition", change.Action)
 	}
@@ -106,6 +122,8 @@ type Stage struct {
 	ByteCount uint64 `cbor:"3,keyasint"`
 	// UpdatedUnixMilli is the time of the epoch of the last batch.
 	UpdatedUnixMilli int64 `cbor:"4,keyasint"`
+	// Owner is the last of those of its batches.
+	Owner StageOwner `cbor:"5,keyasint"`
 }
 
 // GetExpiryTime returns the time after which an epoch discards s.

@@ -33,6 +33,9 @@ func (e *stageEditor) addBatch(id StageID, publication Publication) error {
 		e.stages[id] = &stage
 	}
 	stage, prefix := e.stages[id], id.FormatOperationPrefix()
+	if stage.Owner.precedes(publication.Stage.Owner) {
+		stage.Owner = publication.Stage.Owner
+	}
 	for _, key := range publication.Stage.Removed {
 		if err := e.replaceRow(stage, formatOperationKey(prefix, key), nil); err != nil {
 			return err
@@ -76,12 +79,22 @@ func (e *stageEditor) listRows(unixMilli int64) []manifest.Row {
 	return rows
 }
 
-// checkStageLimits rejects a batch that raises a total of its publisher above the limit. It judges the
+// checkStageChange rejects a batch of an earlier command, or one that raises a total of its publisher above the limit. It judges the
 // batch against the parent epoch alone, so the batches of one set can together exceed it.
-func checkStageLimits(parent State, id StageID, publication Publication) error {
-	editor := newStageEditor(parent)
-	if err := editor.addBatch(id, publication); err != nil || editor.operationCount <= parent.Header.StagedCount {
+func checkStageChange(parent State, id StageID, publication Publication) error {
+	if publication.Stage.endsStage() {
+		return nil
+	}
+	editor, owner := newStageEditor(parent), publication.Stage.Owner
+	switch err := editor.addBatch(id, publication); {
+	case err != nil:
 		return err
+	case owner.Epoch > parent.Header.Epoch:
+		return newRejection(CodeInvalid, "", "the owner's epoch=%d is after the parent epoch=%d", owner.Epoch, parent.Header.Epoch)
+	case editor.stages[id].Owner != owner:
+		return newRejection(CodeStage, "", "a later command with this key has taken over stage %.200q", id.Name)
+	case editor.operationCount <= parent.Header.StagedCount:
+		return nil
 	}
 	stages, err := listStages(parent.Table, FormatStagePrefix(id.Publisher))
 	stageCount, operationCount, isNew := 1, editor.stages[id].OperationCount, true

@@ -38,6 +38,7 @@ type fakeCatalog struct {
 	epochs     []map[string]File
 	mirrors    []download.Mirror
 	isIsolated atomic.Bool
+	isStaged   atomic.Bool
 	// onConfirm, if not nil, runs in ConfirmEpoch.
 	onConfirm func()
 }
@@ -66,7 +67,7 @@ func (c *fakeCatalog) setMirrors(servers ...*testServer) {
 	}
 }
 
-func (*fakeCatalog) IsStaged(content.ID) bool { return false }
+func (c *fakeCatalog) IsStaged(content.ID) bool { return c.isStaged.Load() }
 
 func (c *fakeCatalog) ResolveLocally(reference Reference) (File, uint64, error) {
 	c.mutex.Lock()
