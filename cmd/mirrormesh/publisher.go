@@ -66,19 +66,17 @@ func newAddPublisherCommand(global *globalOptions) *cobra.Command {
 }
 
 // parsePrefixes returns the values of --prefix in the form of [membership.Publisher.Prefixes].
-func parsePrefixes(arguments []string) (prefixes []string, _ error) {
+func parsePrefixes(arguments []string) ([]string, error) {
 	if slices.Equal(arguments, []string{"/"}) {
 		return nil, nil
 	}
-	for _, argument := range arguments {
-		prefix, err := parseDirectoryArgument(argument)
-		if err != nil {
-			return nil, err
+	for _, prefix := range arguments {
+		// An unset variable leaves a trailing slash, and would grant the parent directory.
+		if strings.HasSuffix(prefix, "/") || strings.Contains(prefix, "*") || escapeText(prefix) != prefix {
+			return nil, newUsageError("--prefix %q must name a directory, without a trailing slash, a wildcard or a control character", prefix)
 		}
-		prefixes = append(prefixes, prefix)
 	}
-	slices.Sort(prefixes)
-	prefixes = slices.Compact(prefixes)
+	prefixes := slices.Compact(slices.Sorted(slices.Values(arguments)))
 	if err := membership.ValidatePrefixes(prefixes); err != nil {
 		return nil, newUsageError("--prefix: %v", err)
 	}
@@ -95,7 +93,7 @@ func printPublishers(command *cobra.Command, global *globalOptions, publishers [
 		rows = append(rows, map[string]any{"key": publisher.Key, "state": state, "name": publisher.Name, "prefixes": append([]string{}, publisher.Prefixes...)})
 		fields := []string{publisher.Key.String(), state, publisher.Name}
 		for _, prefix := range publisher.Prefixes {
-			fields = append(fields, escapeText(prefix)+"/")
+			fields = append(fields, escapeText(prefix))
 		}
 		lines = append(lines, strings.TrimSuffix(strings.Join(fields, "\t"), "\t"))
 	}

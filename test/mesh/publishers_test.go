@@ -20,7 +20,7 @@ func (m *testMesh) createPublisher(flags ...string) string {
 
 func TestPublisherChangesOnlyItsPrefixesAndIsNamed(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
-	optics := mesh.createPublisher("--name", "Optics", "--prefix", "labs/optics/")
+	optics := mesh.createPublisher("--name", "Optics", "--prefix", "labs/optics")
 	geology := mesh.createPublisher("--name", "Geology", "--prefix", "labs/geology", "--prefix", "common")
 	tree := mesh.writeTree(map[string][]byte{"a": []byte("a"), "b": []byte("b")})
 	mesh.run("publish", tree, "--as", "labs/optics", "--key", optics)
@@ -30,14 +30,16 @@ func TestPublisherChangesOnlyItsPrefixesAndIsNamed(t *testing.T) {
 	mesh.requireExitCode(1, refusal, "publish", tree, "--as", "labs/", "--key", optics, "--replace", "--delete")
 	mesh.requireExitCode(1, refusal, "publish", tree, "--as", "labs/optics2", "--key", optics)
 	mesh.requireExitCode(1, refusal, "retire", "-r", "labs", "--key", optics, "--reason", "test", "--yes")
-	mesh.requireExitCode(2, "it is empty", "publisher", "add", strings.Repeat("ab", 32), "--prefix", "", "--key", mesh.State().AdminKey)
+	for _, prefix := range []string{"", "labs/", "labs/*", "labs/a\r"} {
+		mesh.requireExitCode(2, "--prefix", "publisher", "add", strings.Repeat("ab", 32), "--prefix", prefix, "--key", mesh.State().AdminKey)
+	}
 	if actual, expected := strings.Fields(string(mesh.run("ls", "-r"))), "labs/geology/a labs/geology/b labs/optics/a labs/optics/b"; strings.Join(actual, " ") != expected {
 		t.Fatalf("paths=%q, expected %q", actual, expected)
 	}
 
 	opticsKey := strings.TrimSpace(string(mesh.run("keygen", "--show", optics)))
 	mesh.run("publisher", "add", opticsKey, "--prefix", "labs", "--key", mesh.State().AdminKey, "--yes")
-	mesh.requireText(mesh.run("publisher", "list"), opticsKey+" active Optics labs/", "active Geology common/ labs/geology/")
+	mesh.requireText(mesh.run("publisher", "list"), opticsKey+" active Optics labs ", "active Geology common labs/geology")
 	var before, after struct{ Epoch json.Number }
 	mesh.require(json.Unmarshal(mesh.run("ls", "--json"), &before))
 	smaller := mesh.writeTree(map[string][]byte{"a": []byte("new")})

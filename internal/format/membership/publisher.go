@@ -119,6 +119,9 @@ func (m *Membership) validatePublisher(publisher Publisher) error {
 		if err := validateName("publisher", publisher.Name); err != nil {
 			return err
 		}
+		if _, err := signing.ParsePublicKey(publisher.Name); err == nil {
+			return fmt.Errorf("publisher name %q must not be a key", publisher.Name)
+		}
 		for _, other := range m.Publishers {
 			if other.Name == publisher.Name && other.Key != publisher.Key && !other.Revoked {
 				return fmt.Errorf("publisher name %q belongs to key %s", other.Name, other.Key)

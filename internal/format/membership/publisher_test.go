@@ -33,6 +33,7 @@ func TestInvalidPublishersAreRejected(t *testing.T) {
 	requireSuccess(t, f.applyDraft(newPublisherChange(membership.AddPublisher, "first", "Optics", "labs/optics"), f.AdminKey))
 	for expected, change := range map[string]membership.Change{
 		"belongs to key":     newPublisherChange(membership.AddPublisher, "second", "Optics"),
+		"must not be a key":  newPublisherChange(membership.AddPublisher, "second", deriveKey("first").Public().String()),
 		"printable":          newPublisherChange(membership.AddPublisher, "second", "a\nb"),
 		"it is empty":        newPublisherChange(membership.AddPublisher, "second", "", ""),
 		`".." segment`:       newPublisherChange(membership.AddPublisher, "second", "", "a/.."),

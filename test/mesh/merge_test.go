@@ -1,0 +1,90 @@
+package mesh
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+)
+
+func (m *testMesh) waitForAbandonedLedgers(servers []testnet.Server, expectedCount int) {
+	m.t.Helper()
+	for _, server := range servers {
+		m.require(testnet.WaitUntil(m.newContext(), func() error {
+			if paths, err := filepath.Glob(filepath.Join(server.DataDirectory, "ledger.abandoned-*")); err != nil || len(paths) != expectedCount {
+				return fmt.Errorf("%s has paths=%q, expected %d: %w", server.Name, paths, expectedCount, err)
+			}
+			_, err := testnet.Fetch(m.t.Context(), server.PublicURL+"/v1/epoch")
+			return err
+		}))
+	}
+}
+
+func TestMergeReturnsTheLostSavesFromEveryHolder(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	mesh.hasFormerCheats = true // On the lost history, a server takes the challenges for other files as invalid.
+	servers, key := mesh.State().Servers, mesh.State().PublisherKey
+	large := strings.Repeat("large", 1<<20)
+	mesh.publishVersion(map[string][]byte{"replaced": []byte("1"), "deleted": []byte("2"), "retired": []byte("3"), "contested": []byte("4")})
+	mesh.require(mesh.Backup(testnet.Names(servers[:2])...))
+	mesh.publishVersion(map[string][]byte{"replaced": []byte("interim")}, "--replace", "--keep-extra")
+	mesh.run("retire", "store/retired", "--key", key, "--reason", "withdrawn", "--yes")
+	mesh.publishVersion(map[string][]byte{
+		"replaced": []byte("final"), "contested": []byte("lost"), "large": []byte(large), "empty": nil, "destroyed": []byte("destroyed"),
+	}, "--replace", "--delete")
+	laboratoryKey := mesh.createPublisher("--name", "Lost laboratory")
+	mesh.requireOneRootPerEpoch()
+
+	mesh.restoreWithoutAnchors(servers[:2])
+	returning := servers[2:]
+	removeObject := func(server testnet.Server, data string) {
+		mesh.require(os.Remove(objectstore.FormatObjectPath(server.DataDirectory, content.DescribeBytes([]byte(data)).ID)))
+	}
+	removeObject(returning[0], large)
+	removeObject(returning[0], "destroyed")
+	removeObject(returning[1], "destroyed")
+	operatorKey := filepath.Join(t.TempDir(), "operator.key")
+	mesh.require(os.WriteFile(operatorKey, mesh.State().Topology.DeriveKey("operator/"+returning[0].Operator).EncodePEM(), 0o600))
+	mesh.recoverArchive(servers[:2], "--key", operatorKey)
+	mesh.require(mesh.Start(testnet.Names(returning)...))
+	for _, server := range returning {
+		mesh.waitUntilHalted(server, "recover accept")
+		mesh.run("recover", "accept", "--config", server.ConfigFile)
+	}
+	mesh.waitForAbandonedLedgers(returning, 1)
+	mesh.publishVersion(map[string][]byte{"contested": []byte("later")}, "--replace", "--keep-extra")
+
+	merge := []string{"recover", "merge", "--config", returning[0].ConfigFile, "--key"}
+	listing := string(mesh.run("ls", "-r"))
+	mesh.requireExitCode(1, "not a publisher", append(merge, laboratoryKey)...)
+	mesh.requireExitCode(5, `"store/destroyed"`, append(merge, key)...)
+	mesh.requireText(mesh.run(append(merge, key, "--skip-missing", "--dry-run")...), "saved store/large", "missing store/destroyed", "Nothing was changed")
+	if actual := string(mesh.run("ls", "-r")); actual != listing {
+		t.Fatalf("listing=%q, expected the unchanged %q", actual, listing)
+	}
+	var result client.MergeResult
+	mesh.require(json.Unmarshal(mesh.run(append(merge, key, "--skip-missing", "--json")...), &result))
+	if len(result.Conflicts) != 1 || !slices.Equal(result.Missing, []string{"store/destroyed"}) || !strings.Contains(strings.Join(result.OtherChanges, ""), "Lost laboratory") {
+		t.Fatalf("result=%+v, expected one conflict, one missing file and the lost publisher", result)
+	}
+	for reference, expected := range map[string]string{
+		"store/replaced": "final", "store/contested": "later", result.Conflicts[0].SavedAs: "lost", "store/large": large, "store/empty": "",
+		"blake3:" + content.DescribeBytes([]byte("interim")).ID.String(): "interim",
+	} {
+		if actual := string(mesh.run("get", reference, "-o", "-")); actual != expected {
+			t.Errorf("reference=%s has content=%.20q, expected %.20q", reference, actual, expected)
+		}
+	}
+	mesh.requireExitCode(3, "not found", "get", "store/deleted", "-o", "-")
+	mesh.requireExitCode(4, "withdrawn", "get", "store/retired", "-o", "-")
+	mesh.waitForAbandonedLedgers(returning, 0)
+	mesh.requireText(mesh.run(append(merge, key)...), "no lost changes")
+}
