@@ -55,9 +55,9 @@ func (t *Tokens) verify(query *download.ObjectQuery, server signing.PublicKey) c
 		return credential{class: pacing.Reserved, isRepairer: true}
 	case isMember && t.allowAudit(operator):
 		return credential{class: pacing.Audit, isAuditor: t.IsAuditor(signer)}
-	case !isAudit || !t.IsPublisher(signer):
+	case !t.IsPublisher(signer):
 		return credential{}
-	case t.allowAudit(signer):
+	case isAudit && t.allowAudit(signer):
 		return credential{class: pacing.Audit, isPublisher: true}
 	default:
 		return credential{class: pacing.Reserved, isPublisher: true}

@@ -37,6 +37,8 @@ func TestOnlyAPublisherReadsAnUncertifiedUpload(t *testing.T) {
 	} {
 		server.expectStatus(target, http.StatusNotFound)
 	}
+	server.expectStatus(signTarget(download.PurposeRepair, stranger), http.StatusNotFound)
+	server.expectBody(signTarget(download.PurposeRepair, publisher), data)
 	for range 2 * auditTokensPerInterval {
 		server.expectBody(signTarget(download.PurposeAudit, publisher), data)
 	}

@@ -66,7 +66,7 @@ func (p *piece) buildQuery(attempt *schedule.Attempt) ObjectQuery {
 		query.MaxWait = 0
 		query.Token = query.SignToken(PurposeRepair, *options.AuditKey, options.ArchiveID, attempt.Mirror.ID)
 	} else if r.PublisherKey != nil {
-		query.Token = query.SignToken(PurposeAudit, *r.PublisherKey, options.ArchiveID, attempt.Mirror.ID)
+		query.Token = query.SignToken(PurposeRepair, *r.PublisherKey, options.ArchiveID, attempt.Mirror.ID)
 	}
 	return query
 }
