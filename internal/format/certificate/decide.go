@@ -154,7 +154,9 @@ func (p Position) judgeCertificates(archiveID signing.Hash, chain Chain, isFork 
 	signers := map[signing.PublicKey]bool{}
 	for _, other := range append(certificates, chain.Latest) {
 		voters := voterSets[other.Header.VoterSetHash]
-		if other.Header.RecordHash != p.Header.RecordHash || !p.conflictsWith(other.Header, isFork) || other.Verify(archiveID, voters) != nil {
+		// The proof of ancestry is for the latest header, and holds even if no path of certificates leads there.
+		isExcluded := isFork || (other.Header == chain.Latest.Header && errors.Is(CheckAncestry(p.Header, other.Header, chain.Ancestry), ErrConflict))
+		if other.Header.RecordHash != p.Header.RecordHash || !p.conflictsWith(other.Header, isExcluded) || other.Verify(archiveID, voters) != nil {
 			continue
 		}
 		for _, share := range other.Commits.Signatures {
@@ -173,10 +175,11 @@ func (p Position) judgeCertificates(archiveID signing.Hash, chain Chain, isFork 
 }
 
 // conflictsWith reports whether header, which has the own record, is provably neither an ancestor nor a descendant.
-func (p Position) conflictsWith(header Header, isFork bool) bool {
+// isExcluded means that it is known not to descend from the own header.
+func (p Position) conflictsWith(header Header, isExcluded bool) bool {
 	switch {
 	case header.Epoch > p.Header.Epoch:
-		return isFork || CheckSuccession(p.Header, header) != nil
+		return isExcluded || CheckSuccession(p.Header, header) != nil
 	case header.Epoch == p.Header.Epoch:
 		return header != p.Header
 	case HasAncestry(header) && CheckSuccession(header, p.Header) != nil:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -57,6 +58,28 @@ func TestInvalidRecordIsNotDrafted(t *testing.T) {
 		if _, _, err := state.History.DraftRecovery(record); err == nil {
 			t.Errorf("%s: DraftRecovery = nil, expected an error", name)
 		}
+	}
+}
+
+func TestLaterEpochOfTheOwnVotersWithAnotherAncestorHalts(t *testing.T) {
+	founded := membershiptest.New(1, 3)
+	moveVote := func(l *ledgertest.Ledger, serverIndex int) {
+		claim := membership.NewVoteClaim(founded.ID, founded.ServerKeys[serverIndex], "operator-0", l.Current().Header.Epoch)
+		l.Advance(changeset.Change{Membership: &claim})
+	}
+	own, fork := ledgertest.Open(t, founded), ledgertest.Open(t, founded)
+	moveVote(own, 1)
+	fork.Advance()
+	fork.Advance()
+	moveVote(fork, 2)
+	moveVote(fork, 1)
+	fork.Advance()
+	chain, err := fork.Chain(own.Current().Header.Epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := certificate.Decide(founded.ID, certificate.Position{Checkpoint: own.Current().Checkpoint()}, chain); actual.Action != certificate.Halt {
+		t.Errorf("Decide = %q, %v, expected halt", actual.Action, err)
 	}
 }
 

@@ -9,10 +9,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
@@ -69,7 +71,6 @@ func TestLedgerStaysInPlaceOnceTooManyAreSetAside(t *testing.T) {
 	}
 }
 
-// The manual: "Restore your newest backup of the data directory, empty `anchor`, and start it."
 func TestBackupOfARunningServerIsServedAfterTheArchiveFileWasRenewed(t *testing.T) {
 	t.Parallel()
 	m, epoch := createUsedMachine(t)
@@ -87,12 +88,17 @@ func TestBackupOfARunningServerIsServedAfterTheArchiveFileWasRenewed(t *testing.
 		os.RemoveAll(backup.joinPath("data", "voter")), os.Rename(m.joinPath("data", "voter"), backup.joinPath("data", "voter")),
 		trustfile.File{Genesis: soleArchive.Genesis, Chain: chain}.Save(backup.joinPath("archive.json")), os.Remove(backup.getAnchorPath()),
 	))
-	// The second start has an anchor before the archive file's epoch, and the third one after it.
-	for _, minEpoch := range []uint64{epoch, chain.Latest.Header.Epoch, chain.Latest.Header.Epoch} {
-		n = backup.start(Options{})
-		n.requireRecovery(minEpoch)
-		n.stop()
-	}
+	n = backup.start(Options{})
+	backup.waitUntil("the services run", func() bool { return n.services.Load() != nil })
+	recoverer := catchup.NewRecoverer(n.services.Load().Catchup, n.key)
+	draft, err := recoverer.Draft(t.Context(), catchup.DraftRequest{})
+	m.require(err)
+	draft.File.Sign(soleArchive.AdminKey)
+	_, err = recoverer.Sign(t.Context(), draft.File)
+	m.require(err)
+	n.requireRecovery(membership.EpochsPerGeneration)
+	n.stop()
+	backup.start(Options{}).requireRecovery(membership.EpochsPerGeneration + 1)
 }
 
 func TestAbandonedBranchKeepsItsFilesAndListsItsChanges(t *testing.T) {
