@@ -147,3 +147,19 @@ func TestStalledVotersAskOnlyTheMissingOnes(t *testing.T) {
 		c.saveFile(0, resumeTimeout)
 	})
 }
+
+func TestSubmitterThatReachedNoVoterResumesWithItsLinks(t *testing.T) {
+	for _, fileCount := range []int{1, 3000} {
+		runCluster(t, 4, 8, nil, func(c *cluster) {
+			const submitter = 1
+			c.saveFile(submitter, noTimeout)
+			time.Sleep(time.Second)
+			c.mesh.SetFilter(func(from, to signing.PublicKey, _ string) bool {
+				return from != c.getKey(submitter) && to != c.getKey(submitter)
+			})
+			const outage = 4 * time.Second
+			time.AfterFunc(outage, func() { c.mesh.SetFilter(func(_, _ signing.PublicKey, _ string) bool { return true }) })
+			c.submit(submitter, c.newLargeChange(fileCount), outage+resumeTimeout)
+		})
+	}
+}

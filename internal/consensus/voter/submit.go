@@ -97,10 +97,10 @@ type submission struct {
 	isCheckSkipped, isCheckDue bool
 	// sentEpochs holds the certified epoch at which each voter was last sent the change.
 	sentEpochs map[signing.PublicKey]uint64
-	// failedVoters lists those that refused the change or could not be reached in this epoch.
-	failedVoters []signing.PublicKey
-	replies      chan submitReply
-	calls        sync.WaitGroup
+	// failedVoters and unreachableVoters list those that refused the change, and those that could not be reached, in this epoch.
+	failedVoters, unreachableVoters []signing.PublicKey
+	replies                         chan submitReply
+	calls                           sync.WaitGroup
 }
 
 type submitReply struct {
@@ -184,10 +184,12 @@ func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan stru
 	s := u.service
 	state := s.config.Ledger.Current()
 	start := epoch.Position{Epoch: state.Header.Epoch + 1}
-	u.failedVoters = nil
+	u.failedVoters, u.unreachableVoters = nil, nil
 	firstDelay := s.config.Policy.RoundTimeout/4 + getSubmitTime(len(u.request))
 	retry := time.NewTimer(firstDelay)
 	defer retry.Stop()
+	reconnect := time.NewTicker(s.config.Policy.RoundTimeout)
+	defer reconnect.Stop()
 	var recheck <-chan time.Time
 	if u.isCheckDue = false; u.isCheckSkipped {
 		recheck = time.After(largeRecheckDelay)
@@ -204,10 +206,12 @@ func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan stru
 		case <-recheck:
 			u.isCheckDue = true
 			return nil
+		case <-reconnect.C: // The retries of a large change are too far apart to notice the end of an outage.
+			u.unreachableVoters = slices.DeleteFunc(u.unreachableVoters, s.config.Network.IsReachable)
 		case <-retry.C:
 			retryCount++
 			if retryCount%maxRetryShift == 0 {
-				// A voter may have restarted with an empty pool, or have become reachable.
+				// A voter may have restarted with an empty pool.
 				u.failedVoters, u.sentEpochs = nil, map[signing.PublicKey]uint64{}
 			}
 			retry.Reset(firstDelay << min(retryCount, maxRetryShift))
@@ -230,11 +234,14 @@ func (u *submission) getTargetCount(retryCount int) int {
 func (u *submission) followReply(ctx context.Context, state *ledger.State, reply submitReply) {
 	position := reply.position
 	if reply.err != nil {
-		// A busy voter keeps its turn until the next retry, or overload would send a large change to every voter.
-		if len(u.request) > epoch.MaxInlineBytes && !errors.Is(reply.err, transport.ErrUnreachable) {
-			return
+		switch {
+		case errors.Is(reply.err, transport.ErrUnreachable):
+			u.unreachableVoters = append(u.unreachableVoters, reply.voter)
+		case len(u.request) > epoch.MaxInlineBytes:
+			return // A busy voter keeps its turn until the next retry, or overload would send a large change to every voter.
+		default:
+			u.failedVoters = append(u.failedVoters, reply.voter)
 		}
-		u.failedVoters = append(u.failedVoters, reply.voter)
 		delete(u.sentEpochs, reply.voter)
 		return
 	}
@@ -253,7 +260,7 @@ func (u *submission) followReply(ctx context.Context, state *ledger.State, reply
 func (u *submission) sendToProposers(ctx context.Context, state *ledger.State, position epoch.Position, count int) {
 	for offset := 0; offset < len(state.Voters) && count > 0; offset++ {
 		voter := state.Voters[epoch.ProposerIndex(position.Epoch, position.Round+uint64(offset), len(state.Voters))]
-		if slices.Contains(u.failedVoters, voter) {
+		if slices.Contains(u.failedVoters, voter) || slices.Contains(u.unreachableVoters, voter) {
 			continue
 		}
 		// A suspected voter is not counted, but gets a small change: the suspicion may be old.
@@ -282,7 +289,7 @@ func (u *submission) sendRequest(ctx context.Context, voter signing.PublicKey, r
 	submitByHash := func(fallback func() ([]byte, error)) ([]byte, error) {
 		response, err := network.Call(ctx, voter, MethodSubmitByHash, signing.Encode(submitByHashRequest{Epoch: requestEpoch, Hash: u.hash}))
 		if _, isRemote := errors.AsType[*transport.RemoteError](err); isRemote {
-			return fallback() // The voter lacks the change or the method.
+			return fallback() // The voter lacks the change.
 		}
 		return response, err
 	}
