@@ -90,7 +90,7 @@ func TestSilentVotersAndSavesMarkNoRead(t *testing.T) {
 
 func TestLyingCollectorsMarkNoRead(t *testing.T) {
 	runMesh(t, 7, 3, func(m *testMesh) {
-		replayed, _ := m.servers[0].FindProof(m.t.Context())
+		replayed := m.servers[0].FindProof(m.t.Context())
 		m.servers[0].becomeLiar(replayed)
 		m.servers[1].becomeLiar(&Proof{Encoded: []byte("garbage")})
 		if result := m.readFor(time.Minute, 100*time.Millisecond, m.servers[2:]); result.markedCount > 0 {
@@ -165,7 +165,7 @@ func TestServerWithAWrongClockUsesNonces(t *testing.T) {
 					if result := m.readFor(time.Minute, 100*time.Millisecond, m.servers); result.markedCount > 0 {
 						t.Errorf("%+v, expected no marked read", result)
 					}
-					if proof, _ := m.servers[serverIndex].FindProof(m.t.Context()); proof == nil || proof.ExpiryUnixMilli == 0 {
+					if proof := m.servers[serverIndex].FindProof(m.t.Context()); proof == nil || proof.ExpiryUnixMilli == 0 {
 						t.Error("the server has no certificate with an expiry for its clients")
 					}
 				})

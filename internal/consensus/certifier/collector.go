@@ -31,7 +31,7 @@ type collector struct {
 
 func newCollector(config Config, tasks *taskGroup) *collector {
 	c := &collector{config: config}
-	c.source = &source{config: config, tasks: tasks, obtain: c.collectCertificate}
+	c.source = newSource(config, tasks, c.collectCertificate)
 	return c
 }
 
@@ -51,7 +51,7 @@ func (c *collector) collectCertificate(ctx context.Context, request certificateR
 				}
 			})
 		})
-		collected := freshness.Certificate{Header: state.Header, ExpiryUnixMilli: request.ExpiryUnixMilli, NonceRoot: request.Nonce}
+		collected := freshness.Certificate{Header: state.Header, ExpiryUnixMilli: request.ExpiryUnixMilli, NonceRoot: request.Nonce, IsInstant: request.IsInstant}
 		collected.Shares = c.collectShares(ctx, state, collected.GetStatement(), onRefusal)
 		if len(collected.Shares) >= freshness.CountRequiredShares(len(state.Voters)) {
 			result.CompareAndSwap(nil, NewProof(collected))

@@ -39,7 +39,7 @@ type fetcher struct {
 
 func newFetcher(config Config, tasks *taskGroup) *fetcher {
 	f := &fetcher{config: config}
-	f.source = &source{config: config, tasks: tasks, obtain: f.fetchCertificate}
+	f.source = newSource(config, tasks, f.fetchCertificate)
 	return f
 }
 
@@ -64,7 +64,7 @@ func (f *fetcher) fetchCertificate(ctx context.Context, request certificateReque
 	method, upstreams := f.selectUpstreams(f.config.Ledger.Current())
 	results, delay := make(chan result, len(upstreams)), hedgeDelay
 	if request.hasNonce() {
-		delay += 2 * nonceBatchInterval // It waits in the batches of a relay and a collector.
+		delay += nonceBatchInterval // It may wait for a batch.
 	}
 	for startedCount, finishedCount := 0, 0; finishedCount < len(upstreams); {
 		var hedgeTimer <-chan time.Time
@@ -155,15 +155,21 @@ func (f *fetcher) callUpstream(ctx context.Context, voter signing.PublicKey, met
 		f.config.NotifyEpoch(voter, received.Header.Epoch)
 		err = f.verifyCertificate(ctx, received)
 	}
-	if err == nil && request.hasNonce() {
-		err = received.CheckNonce(request.Nonce)
-	} else if err == nil && len(received.NoncePath) > 0 {
+	hasExpiry := !request.hasNonce() || (request.IsInstant && received.ExpiryUnixMilli != 0)
+	switch {
+	case err != nil:
+	case hasExpiry && len(received.NoncePath) > 0:
 		err = fmt.Errorf("%w: it has a nonce path that was not requested", freshness.ErrInvalid)
+	case hasExpiry:
+	case request.IsInstant:
+		err = received.CheckInstant(request.Nonce)
+	default:
+		err = received.CheckNonce(request.Nonce)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s on server %s: %w", method, voter, err)
 	}
-	if !request.hasNonce() {
+	if hasExpiry {
 		_, now := f.config.ReadClock()
 		if _, err = received.CheckExpiry(now); err == nil && received.ExpiryUnixMilli < request.ExpiryUnixMilli {
 			err = errEarlierSlot

@@ -80,7 +80,7 @@ func runMesh(t *testing.T, voterCount, mirrorCount int, test func(*testMesh)) {
 func (s *testServer) start() {
 	s.Network = s.mesh.network.Join(s.key.Public())
 	s.Service = New(Config{
-		Key: s.key, Ledger: s.ledger, Network: s, NotifyEpoch: func(signing.PublicKey, uint64) {},
+		Key: s.key, Ledger: s.ledger, Network: s, AuditInterval: s.mesh.archive.Genesis.Policy.AuditInterval, NotifyEpoch: func(signing.PublicKey, uint64) {},
 		ReadClock: func() (earliest, latest time.Time) {
 			now := time.Now().Add(time.Duration(s.clockOffset.Load()))
 			return now, now
@@ -136,8 +136,7 @@ func (s *testServer) becomeLiar(replayed *Proof) {
 }
 
 func (s *testServer) hasProof() bool {
-	proof, _ := s.FindProof(s.mesh.t.Context())
-	return proof != nil
+	return s.FindProof(s.mesh.t.Context()) != nil
 }
 
 // collectWait returns the verified wait of a command in the epoch of s.

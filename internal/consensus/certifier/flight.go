@@ -83,3 +83,17 @@ func (c *flightCache[Key, Result]) joinFlight(tasks *taskGroup, key Key, task fu
 	}
 	return c.last
 }
+
+// peekResult returns the result of the flight of key if that has ended, and otherwise the zero value.
+func (c *flightCache[Key, Result]) peekResult(key Key) (result Result, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.last != nil && c.key == key {
+		select {
+		case <-c.last.done:
+			return c.last.result, c.last.err
+		default:
+		}
+	}
+	return result, nil
+}

@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
@@ -20,6 +22,11 @@ const (
 	demandSlotCount = 10
 	// maxReadDelay bounds a read's wait for a renewal and for its epoch.
 	maxReadDelay = time.Second
+	// maxSparseReadDelay bounds the fetch for one sparse read. It outlasts one silent voter.
+	maxSparseReadDelay = 1500 * time.Millisecond
+	// Reads of the server's own answers are sparse up to sparseBurstCount at once, and then sparseReadCount
+	// in an audit interval. That is over four times the plain reads of its auditors, which look like any other.
+	sparseBurstCount, sparseReadCount = 5, 8
 )
 
 // heldProof is a proof with its period of validity on this server.
@@ -44,8 +51,9 @@ type Holder struct {
 	// renewals has the flight that installs the certificate of a slot.
 	renewals flightCache[slotKey, struct{}]
 	// hasDemand is set by each read, and cleared in each slot. demanded wakes the idle renewal loop.
-	hasDemand atomic.Bool
-	demanded  chan struct{}
+	hasDemand   atomic.Bool
+	demanded    chan struct{}
+	sparseReads *rate.Limiter
 
 	// mutex serializes the writers of held, which is in the order of validUntil.
 	mutex sync.Mutex
@@ -59,8 +67,9 @@ func newHolder(config Config, tasks *taskGroup, fetcher *fetcher) *Holder {
 	metrics := promauto.With(config.Metrics)
 	h := &Holder{
 		config: config, tasks: tasks, fetcher: fetcher, demanded: make(chan struct{}, 1),
+		sparseReads: rate.NewLimiter(rate.Every(config.AuditInterval/sparseReadCount), sparseBurstCount),
 		renewalCounts: metrics.NewCounterVec(prometheus.CounterOpts{
-			Name: "mirrormesh_freshness_renewals_total", Help: "Renewals of the freshness certificate, by outcome: expiry, nonce or failed.",
+			Name: "mirrormesh_freshness_renewals_total", Help: "Renewals of the freshness certificate, by outcome: expiry, nonce, instant or failed.",
 		}, []string{"outcome"}),
 		markedCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "mirrormesh_freshness_unavailable_total", Help: "Lookups for which this server had no freshness certificate.",
@@ -70,30 +79,75 @@ func newHolder(config Config, tasks *taskGroup, fetcher *fetcher) *Holder {
 	return h
 }
 
-// FindProof returns a certificate for a client, and the earliest epoch from which an answer is fresh
-// now. proof is nil if the server has none. The ledger has the epochs of both unless its import is slow.
+// FindProof returns a certificate with an expiry for a client, or nil. The ledger has its epoch unless the import is slow.
 //
 // It costs no peer call. It waits only while a renewal is in progress that has not followed a failure.
-func (h *Holder) FindProof(ctx context.Context) (proof *Proof, epoch uint64) {
+func (h *Holder) FindProof(ctx context.Context) *Proof {
+	startedAt := time.Now()
+	if held := h.finishLookup(ctx, h.demandProof(ctx), startedAt); held != nil {
+		return held.Proof
+	}
+	return nil
+}
+
+// FindFreshEpoch returns the earliest epoch from which the server's own answer to a request that has already arrived is fresh.
+// It is like [Holder.FindProof], except that a sparse read starts no renewals, and so makes no command wait. It may take one fetch.
+func (h *Holder) FindFreshEpoch(ctx context.Context) (epoch uint64, ok bool) {
+	startedAt := time.Now()
+	var held *heldProof
+	if h.hasDemand.Load() || h.fetcher.isFailing() || !h.sparseReads.Allow() {
+		held = h.demandProof(ctx)
+	} else if held = h.selectProof(startedAt); held == nil && h.config.CheckHalted() == nil {
+		held, startedAt = h.fetchInstantProof(ctx), time.Now()
+	}
+	if h.finishLookup(ctx, held, startedAt) == nil {
+		return 0, false
+	}
+	return held.epoch, true
+}
+
+// fetchInstantProof returns a proof that is valid for the caller, or nil.
+func (h *Holder) fetchInstantProof(ctx context.Context) *heldProof {
+	ctx, cancel := context.WithTimeout(ctx, maxSparseReadDelay)
+	defer cancel()
+	proof, err := h.fetcher.source.instants.proveNonce(ctx, freshness.NewNonce())
+	if errors.Is(err, freshness.ErrClock) { // The voters are renewing for other servers, so commands wait anyway.
+		proof, err = h.fetcher.source.nonces.proveNonce(ctx, freshness.NewNonce())
+	}
+	switch {
+	case err != nil:
+		return nil
+	case proof.ExpiryUnixMilli != 0:
+		h.addExpiringProof(proof)
+		return h.selectProof(time.Now())
+	default:
+		h.renewalCounts.WithLabelValues("instant").Inc()
+		return &heldProof{Proof: proof, epoch: proof.Header.Epoch, receivedAt: time.Now()}
+	}
+}
+
+// demandProof keeps the renewals running, and returns a valid proof or nil.
+func (h *Holder) demandProof(ctx context.Context) *heldProof {
 	if !h.hasDemand.Load() && !h.hasDemand.Swap(true) {
 		wakeup.Signal(h.demanded)
 	}
-	startedAt := time.Now()
-	held := h.selectProof(startedAt)
-	if held == nil && !h.fetcher.isFailing() {
-		waitCtx, cancel := context.WithTimeout(ctx, maxReadDelay)
-		defer cancel()
-		_, _ = h.joinRenewal().waitForResult(waitCtx) // After a failure there is no proof.
-		held = h.selectProof(time.Now())
+	if held := h.selectProof(time.Now()); held != nil || h.fetcher.isFailing() {
+		return held
 	}
+	ctx, cancel := context.WithTimeout(ctx, maxReadDelay)
+	defer cancel()
+	_, _ = h.joinRenewal().waitForResult(ctx) // After a failure there is no proof.
+	return h.selectProof(time.Now())
+}
+
+// finishLookup returns held, which may be nil, once the ledger has its epochs or the time for that has passed.
+func (h *Holder) finishLookup(ctx context.Context, held *heldProof, startedAt time.Time) *heldProof {
 	if held == nil {
 		h.markedCount.Inc()
-		return nil, 0
-	}
-	if lastEpoch := max(held.epoch, held.Header.Epoch); lastEpoch > h.config.Ledger.Current().Header.Epoch {
+	} else if lastEpoch := max(held.epoch, held.Header.Epoch); lastEpoch > h.config.Ledger.Current().Header.Epoch {
 		h.waitForImport(ctx, lastEpoch, maxReadDelay-max(time.Since(startedAt), time.Since(held.receivedAt)))
 	}
-	return held.Proof, held.epoch
+	return held
 }
 
 func (h *Holder) waitForImport(ctx context.Context, epoch uint64, timeout time.Duration) {
@@ -104,15 +158,11 @@ func (h *Holder) waitForImport(ctx context.Context, epoch uint64, timeout time.D
 
 // ProveNonce returns a certificate that includes nonce, or nil. It waits for the voters unless renewals fail.
 func (h *Holder) ProveNonce(ctx context.Context, nonce signing.Hash) *Proof {
-	if h.config.CheckHalted() != nil {
+	// The renewals of FindProof detect the end of a failure.
+	if h.config.CheckHalted() != nil || (h.fetcher.isFailing() && h.FindProof(ctx) == nil) {
 		return nil
 	}
-	if h.fetcher.isFailing() {
-		if proof, _ := h.FindProof(ctx); proof == nil { // Its renewals detect the end of the failure.
-			return nil
-		}
-	}
-	proof, err := h.fetcher.source.proveNonce(ctx, nonce)
+	proof, err := h.fetcher.source.nonces.proveNonce(ctx, nonce)
 	if err != nil {
 		return nil
 	}
@@ -165,18 +215,27 @@ func (h *Holder) reNewProof(ctx context.Context) (outcome string) {
 	if proof == nil {
 		return "failed"
 	}
-	startedAt := time.Now()
-	_, now := h.config.ReadClock()
-	if remaining, clockErr := proof.CheckExpiry(now); err == nil && clockErr == nil {
-		h.addProof(&heldProof{Proof: proof, epoch: proof.Header.Epoch, validUntil: startedAt.Add(remaining)})
+	if err == nil && h.addExpiringProof(proof) {
 		return "expiry"
 	}
-	ownProof, err := h.fetcher.source.proveNonce(ctx, freshness.NewNonce())
+	startedAt := time.Now()
+	ownProof, err := h.fetcher.source.nonces.proveNonce(ctx, freshness.NewNonce())
 	if err != nil {
 		return "failed"
 	}
 	h.addProof(&heldProof{Proof: proof, epoch: ownProof.Header.Epoch, validUntil: startedAt.Add(freshness.NonceLifetime)})
 	return "nonce"
+}
+
+// addExpiringProof reports whether the local clock accepts proof.
+func (h *Holder) addExpiringProof(proof *Proof) bool {
+	checkedAt := time.Now()
+	_, now := h.config.ReadClock()
+	remaining, err := proof.CheckExpiry(now)
+	if err == nil {
+		h.addProof(&heldProof{Proof: proof, epoch: proof.Header.Epoch, validUntil: checkedAt.Add(remaining)})
+	}
+	return err == nil
 }
 
 func (h *Holder) addProof(added *heldProof) {

@@ -24,7 +24,7 @@ func TestVoterDeniesItsCommit(t *testing.T) {
 			m.servers[2].isSilent.Store(isSilent)
 			m.servers[3].isSilent.Store(isSilent)
 			for range 10 {
-				if proof, epoch := m.servers[0].FindProof(m.t.Context()); proof != nil && epoch == 0 {
+				if epoch, ok := m.servers[0].FindFreshEpoch(m.t.Context()); ok && epoch == 0 {
 					t.Errorf("isSilent=%t: epoch=0 is fresh, although epoch 1 is certified", isSilent)
 				}
 				time.Sleep(slotDuration)
@@ -33,9 +33,9 @@ func TestVoterDeniesItsCommit(t *testing.T) {
 	})
 }
 
-// collectOldShares asks every voter, as a lying collector, for statement about epoch 0.
-func (m *testMesh) collectOldShares(statement freshness.Statement) (shareCount int) {
-	for _, response := range callVoters[signResponse](m.t.Context(), m.servers[0], m.source.Current().Voters, MethodSign, signRequest{0, statement}) {
+// collectShares asks every voter for statement, as a lying collector would.
+func (m *testMesh) collectShares(epoch uint64, statement freshness.Statement) (shareCount int) {
+	for _, response := range callVoters[signResponse](m.t.Context(), m.servers[0], m.source.Current().Voters, MethodSign, signRequest{epoch, statement}) {
 		if response.Signature != nil {
 			shareCount++
 		}
@@ -51,7 +51,7 @@ func TestNoReplayIsAcceptedAfterACommandHasReturned(t *testing.T) {
 		m.servers[5].clockOffset.Store(int64(-freshness.ClockMargin / 2))
 		mirrors[1].clockOffset.Store(int64(5 * time.Hour))
 		m.readFor(5*time.Second, 100*time.Millisecond, m.servers)
-		replayed, _ := mirrors[0].FindProof(m.t.Context())
+		replayed := mirrors[0].FindProof(m.t.Context())
 		for index, s := range m.servers[:4] {
 			if s.stopFollowing(); index < 2 {
 				s.becomeLiar(replayed)
@@ -68,16 +68,16 @@ func TestNoReplayIsAcceptedAfterACommandHasReturned(t *testing.T) {
 		}
 		for range 10 {
 			for index, s := range m.servers[2:] {
-				if proof, epoch := s.FindProof(m.t.Context()); proof != nil && epoch == 0 {
+				if epoch, ok := s.FindFreshEpoch(m.t.Context()); ok && epoch == 0 {
 					t.Errorf("server %d takes epoch 0 for fresh", index+2)
 				}
 			}
-			statements := []freshness.Statement{{HeaderHash: oldHeader.Hash(), NonceRoot: freshness.NewNonce()}}
+			statements := []freshness.Statement{{HeaderHash: oldHeader.Hash(), NonceRoot: freshness.NewNonce()}, {HeaderHash: oldHeader.Hash(), NonceRoot: freshness.NewNonce(), IsInstant: true}}
 			for _, remaining := range []time.Duration{500 * time.Millisecond, freshness.Lifetime, time.Hour} {
 				statements = append(statements, freshness.Statement{HeaderHash: oldHeader.Hash(), ExpiryUnixMilli: time.Now().Add(remaining).UnixMilli()})
 			}
 			for _, statement := range statements {
-				if shareCount := m.collectOldShares(statement); shareCount >= freshness.CountRequiredShares(7) {
+				if shareCount := m.collectShares(0, statement); shareCount >= freshness.CountRequiredShares(7) {
 					t.Errorf("shareCount=%d for %+v, which is a certificate of epoch 0", shareCount, statement)
 				}
 			}
@@ -145,7 +145,7 @@ func TestChangeOfVotersMarksNoRead(t *testing.T) {
 		if result := m.readFor(5*time.Second, 100*time.Millisecond, m.servers); result.markedCount > 0 {
 			t.Errorf("%+v, expected no marked read", result)
 		}
-		if proof, _ := m.servers[5].FindProof(m.t.Context()); proof.Verify(m.archive.ID, state.Voters) != nil {
+		if proof := m.servers[5].FindProof(m.t.Context()); proof.Verify(m.archive.ID, state.Voters) != nil {
 			t.Errorf("the certificate of epoch=%d is not that of the new voters", proof.Header.Epoch)
 		}
 	})

@@ -43,7 +43,9 @@ type Config struct {
 	// CheckHalted returns an error while another history may replace the ledger. The server then signs
 	// nothing, and has no certificate.
 	CheckHalted func() error
-	Metrics     prometheus.Registerer
+	// AuditInterval is that of the policy.
+	AuditInterval time.Duration
+	Metrics       prometheus.Registerer
 }
 
 // Service is one server's part in freshness certificates. It is safe for concurrent use.

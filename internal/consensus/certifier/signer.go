@@ -146,14 +146,16 @@ func (s *Signer) permitStatement(state *ledger.State, request signRequest) error
 	}
 	// The clock is read first, so that a pause between the two readings can only lengthen a wait.
 	now, _ := s.config.ReadClock()
-	remaining := time.UnixMilli(statement.ExpiryUnixMilli).Sub(now)
-	if statement.NonceRoot != (signing.Hash{}) {
-		if statement.ExpiryUnixMilli != 0 {
-			return errors.New("a statement has an expiry or a nonce root, and not both")
-		}
-		remaining = deadline.NonceRemaining
+	switch elapsed, hasNonce := time.Since(s.startedAt), (statement.NonceRoot != signing.Hash{}); {
+	case hasNonce == (statement.ExpiryUnixMilli != 0) || (statement.IsInstant && !hasNonce):
+		return errors.New("a statement has either an expiry or a nonce root")
+	case statement.IsInstant:
+		return s.rules.SignInstant(elapsed, request.Epoch)
+	case hasNonce:
+		return s.rules.Sign(elapsed, request.Epoch, deadline.NonceRemaining)
+	default:
+		return s.rules.Sign(elapsed, request.Epoch, time.UnixMilli(statement.ExpiryUnixMilli).Sub(now))
 	}
-	return s.rules.Sign(time.Since(s.startedAt), request.Epoch, remaining)
 }
 
 func (s *Signer) checkVoter(state *ledger.State) error {
@@ -171,7 +173,7 @@ func (s *Signer) acknowledgeEpoch(ctx context.Context, from signing.PublicKey, e
 	acknowledgement := freshness.Acknowledgement{Epoch: epoch}
 	if err == nil {
 		s.useRules(func(state *ledger.State) {
-			wait, _ := s.rules.ComputeWait(time.Since(s.startedAt), epoch) // The ledger has epoch.
+			wait, _ := s.rules.Acknowledge(time.Since(s.startedAt), epoch) // The ledger has epoch.
 			acknowledgement.VoterSetHash, acknowledgement.WaitMilli = state.Header.NextVoterSetHash, uint32((wait + time.Millisecond - 1).Milliseconds())
 			err = s.checkVoter(state)
 		})

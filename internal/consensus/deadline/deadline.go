@@ -1,6 +1,6 @@
 // Package deadline holds the rules by which a voter signs freshness statements and acknowledges epochs.
 //
-// Invariant: once [State.ComputeWait] has returned a wait for an epoch, every statement that this voter
+// Invariant: once [State.Acknowledge] has returned a wait for an epoch, every statement that this voter
 // has signed or will sign for an earlier epoch ends within that wait. Every "now" is a reading of one
 // monotonic clock, so a step of the wall clock shortens no wait. Nothing here performs I/O.
 package deadline
@@ -45,6 +45,9 @@ type State struct {
 	lockedEpoch       uint64
 	lockChangesVoters bool
 	hasRestarted      bool
+	// advancedAt is when the newest epoch was verified, and acknowledgedEpoch the highest argument of Acknowledge.
+	advancedAt        time.Duration
+	acknowledgedEpoch uint64
 }
 
 // New returns the state of a process that starts at now with epoch. Its predecessor may have just signed.
@@ -71,7 +74,7 @@ func (s *State) Advance(now time.Duration, epoch uint64, changesVoters bool) {
 	if s.horizon > now {
 		next.deadline = now + freshness.Lifetime
 	}
-	s.entries = append(s.entries, next)
+	s.entries, s.advancedAt = append(s.entries, next), now
 	for index, older := range slices.Backward(s.entries) {
 		if older.deadline+freshness.ClockMargin <= now {
 			s.entries = slices.Delete(s.entries, 0, index) // older overrules the entries before it.
@@ -97,25 +100,46 @@ func (s *State) FinishRestart(epoch uint64) {
 // Sign records a statement for epoch that expires remaining after now, or returns the rule that forbids it.
 // Only a lock that changes the voters stops statements, so a hidden certificate does not mark reads.
 func (s *State) Sign(now time.Duration, epoch uint64, remaining time.Duration) error {
-	switch deadline, isSuperseded := s.findDeadline(epoch + 1); {
-	case remaining <= 0 || remaining > freshness.Lifetime:
+	if remaining <= 0 || remaining > freshness.Lifetime {
 		return ErrExpiry
-	case epoch > s.GetEpoch():
-		return ErrUnverified
-	case isSuperseded && (now+remaining > deadline || epoch < s.minEpoch):
-		return ErrSuperseded
-	case !s.hasRestarted:
-		return ErrRestarting
-	case epoch < s.minEpoch || (s.lockChangesVoters && epoch < s.lockedEpoch):
-		return ErrLocked
+	}
+	deadline, isSuperseded := s.findDeadline(epoch + 1)
+	if err := s.checkEpoch(epoch, isSuperseded && now+remaining > deadline); err != nil {
+		return err
 	}
 	s.horizon = max(s.horizon, now+remaining)
 	return nil
 }
 
-// ComputeWait returns how long after now a command in epoch may return. ok is false until epoch is verified.
-func (s *State) ComputeWait(now time.Duration, epoch uint64) (wait time.Duration, ok bool) {
+// SignInstant is [State.Sign] for a statement without a lifetime, which delays no command. So that a collection
+// outlasts a new epoch, its parent may be signed for a moment, until that epoch is acknowledged.
+func (s *State) SignInstant(now time.Duration, epoch uint64) error {
+	deadline, isSuperseded := s.findDeadline(epoch + 1)
+	isRecentParent := epoch+1 == s.GetEpoch() && epoch >= s.acknowledgedEpoch && now <= s.advancedAt+freshness.ClockMargin
+	return s.checkEpoch(epoch, isSuperseded && now > deadline && !isRecentParent)
+}
+
+func (s *State) checkEpoch(epoch uint64, isPastDeadline bool) error {
+	switch {
+	case epoch > s.GetEpoch():
+		return ErrUnverified
+	case isPastDeadline || epoch < min(s.minEpoch, s.GetEpoch()):
+		return ErrSuperseded
+	case !s.hasRestarted:
+		return ErrRestarting
+	case epoch < s.minEpoch || (s.lockChangesVoters && epoch < s.lockedEpoch):
+		return ErrLocked
+	default:
+		return nil
+	}
+}
+
+// Acknowledge returns how long after now a command in epoch may return. ok is false until epoch is verified.
+func (s *State) Acknowledge(now time.Duration, epoch uint64) (wait time.Duration, ok bool) {
 	deadline, ok := s.findDeadline(epoch)
+	if ok {
+		s.acknowledgedEpoch = max(s.acknowledgedEpoch, epoch)
+	}
 	return max(0, deadline+freshness.ClockMargin-now), ok
 }
 

@@ -28,17 +28,18 @@ const (
 type mutation string
 
 const (
-	ignoresDeadline    mutation = "signs beyond the deadline of a later epoch"
-	ignoresLifetime    mutation = "signs beyond the lifetime"
-	forgetsPredecessor mutation = "assumes that its earlier process signed nothing"
-	ignoresVoterChange mutation = "treats a change of voters as any epoch"
-	ignoresLock        mutation = "signs after it has locked a change of voters"
-	skipsRestart       mutation = "signs before Restart"
-	ignoresAdoptedLock mutation = "ignores the lock that Restart has found"
-	omitsMargin        mutation = "waits without the clock margin"
-	followsFewClocks   mutation = "takes its time from a majority of liars"
-	needsFewerShares   mutation = "accepts a certificate with one share less"
-	needsFewerWaits    mutation = "accepts waits with one share less"
+	ignoresDeadline        mutation = "signs beyond the deadline of a later epoch"
+	ignoresLifetime        mutation = "signs beyond the lifetime"
+	forgetsPredecessor     mutation = "assumes that its earlier process signed nothing"
+	ignoresVoterChange     mutation = "treats a change of voters as any epoch"
+	ignoresLock            mutation = "signs after it has locked a change of voters"
+	skipsRestart           mutation = "signs before Restart"
+	ignoresAdoptedLock     mutation = "ignores the lock that Restart has found"
+	forgetsAcknowledgement mutation = "signs an instant statement for the parent of an acknowledged epoch"
+	omitsMargin            mutation = "waits without the clock margin"
+	followsFewClocks       mutation = "takes its time from a majority of liars"
+	needsFewerShares       mutation = "accepts a certificate with one share less"
+	needsFewerWaits        mutation = "accepts waits with one share less"
 )
 
 // header is a proposal or a certified epoch. voters has one bit for each of its next voters.
@@ -289,11 +290,29 @@ func (w *world) requestStatement() {
 	}
 }
 
+// checkInstantStatements asks every voter on behalf of a read that arrives now. That changes no state, so it follows every step.
+func (w *world) checkInstantStatements() error {
+	for later, returnedAt := range w.returnedAt {
+		for epoch := later - min(later, 2); epoch < later && returnedAt <= w.now; epoch++ {
+			var signers uint32
+			for index, voter := range w.servers {
+				if voter.rules.SignInstant(w.now, epoch) == nil || (w.mutation == forgetsAcknowledgement && voter.isVoting && voter.epoch == epoch+1) {
+					signers |= 1 << index
+				}
+			}
+			if w.countWithLiars(w.chain[epoch].voters, signers) >= freshness.CountRequiredShares(w.voterCount) {
+				return fmt.Errorf("a command of epoch=%d has returned at %v, and servers=%b sign epoch=%d at %v", later, returnedAt, signers, epoch, w.now)
+			}
+		}
+	}
+	return nil
+}
+
 func (w *world) requestWaits() {
 	epoch := w.drawEpoch()
 	for _, index := range w.drawSubset(w.chain[w.drawEpoch()].voters) {
 		voter := w.servers[index]
-		wait, ok := voter.rules.ComputeWait(w.now, epoch)
+		wait, ok := voter.rules.Acknowledge(w.now, epoch)
 		key := promise{epoch, w.chain[voter.epoch].voters}
 		if !ok || key.voters>>index&1 == 0 {
 			continue
@@ -345,7 +364,7 @@ func (w *world) findViolation() error {
 			}
 		}
 	}
-	return nil
+	return w.checkInstantStatements()
 }
 
 // recoverAndCorrupt uses one fault twice, which independent steps rarely do within a lifetime.
@@ -412,7 +431,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	firstSeeds := map[mutation]uint64{skipsRestart: 27_000, ignoresAdoptedLock: 14_000}
 	for _, mutated := range []mutation{
 		ignoresDeadline, ignoresLifetime, forgetsPredecessor, ignoresVoterChange, ignoresLock,
-		skipsRestart, ignoresAdoptedLock, omitsMargin, followsFewClocks, needsFewerShares, needsFewerWaits,
+		skipsRestart, ignoresAdoptedLock, omitsMargin, followsFewClocks, needsFewerShares, needsFewerWaits, forgetsAcknowledgement,
 	} {
 		t.Run(string(mutated), func(t *testing.T) {
 			t.Parallel()

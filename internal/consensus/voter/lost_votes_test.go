@@ -56,7 +56,7 @@ func runWithReplacedData(t *testing.T, anchorEpoch uint64, selectData func(c *cl
 
 // findConfirmedEpoch returns the epoch of the server's freshness certificate, or 0 if it has none.
 func (c *cluster) findConfirmedEpoch(serverIndex int) uint64 {
-	_, epoch := c.servers[serverIndex].certifier.FindProof(c.t.Context())
+	epoch, _ := c.servers[serverIndex].certifier.FindFreshEpoch(c.t.Context())
 	return epoch
 }
 

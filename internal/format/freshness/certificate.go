@@ -44,6 +44,9 @@ type Statement struct {
 	HeaderHash      signing.Hash `cbor:"1,keyasint"`
 	ExpiryUnixMilli int64        `cbor:"2,keyasint,omitempty"`
 	NonceRoot       signing.Hash `cbor:"3,keyasint,omitzero"`
+	// IsInstant, with NonceRoot, limits the statement to requests that arrived before their nonce was created.
+	// It has no lifetime, so no command waits for it.
+	IsInstant bool `cbor:"4,keyasint,omitempty"`
 }
 
 // MessageType implements [signing.Message].
@@ -64,6 +67,7 @@ type Certificate struct {
 	Shares          []Share            `cbor:"4,keyasint"`
 	// NoncePath leads from the receiver's nonce to NonceRoot. It is not signed.
 	NoncePath NoncePath `cbor:"5,keyasint,omitempty"`
+	IsInstant bool      `cbor:"6,keyasint,omitempty"`
 }
 
 // CountRequiredShares returns 2f+1 for voterCount voters. Such a set shares a correct voter with every quorum.
@@ -83,7 +87,7 @@ func ParseCertificate(encoded []byte) (Certificate, error) {
 
 // GetStatement returns what the shares of c sign.
 func (c Certificate) GetStatement() Statement {
-	return Statement{HeaderHash: c.Header.Hash(), ExpiryUnixMilli: c.ExpiryUnixMilli, NonceRoot: c.NonceRoot}
+	return Statement{HeaderHash: c.Header.Hash(), ExpiryUnixMilli: c.ExpiryUnixMilli, NonceRoot: c.NonceRoot, IsInstant: c.IsInstant}
 }
 
 // Verify checks the signatures against voters, which the caller trusts. It does not check whether c
@@ -112,6 +116,14 @@ func (c Certificate) CheckExpiry(now time.Time) (remaining time.Duration, err er
 // CheckNonce returns nil if the voters signed after nonce was created. The certificate is then valid
 // until [NonceLifetime] after that creation, whatever any clock shows.
 func (c Certificate) CheckNonce(nonce signing.Hash) error {
+	if c.IsInstant {
+		return fmt.Errorf("%w: it has no lifetime", ErrInvalid)
+	}
+	return c.CheckInstant(nonce)
+}
+
+// CheckInstant returns nil if the certificate is valid for a request that arrived before nonce was created.
+func (c Certificate) CheckInstant(nonce signing.Hash) error {
 	if c.NonceRoot == (signing.Hash{}) || c.NoncePath.ComputeRoot(nonce) != c.NonceRoot {
 		return fmt.Errorf("%w: nonceRoot=%s does not include nonce=%s", ErrInvalid, c.NonceRoot, nonce)
 	}

@@ -29,6 +29,7 @@ func TestSignedEncodingsAreStable(t *testing.T) {
 	for _, message := range []signing.Message{
 		freshness.Statement{HeaderHash: signing.Hash{1}, ExpiryUnixMilli: expiry.UnixMilli()},
 		freshness.Statement{HeaderHash: signing.Hash{1}, NonceRoot: root},
+		freshness.Statement{HeaderHash: signing.Hash{1}, NonceRoot: root, IsInstant: true},
 		freshness.Acknowledgement{Epoch: 7, VoterSetHash: signing.Hash{2}, WaitMilli: 4000},
 	} {
 		text.WriteString(message.MessageType() + " " + hex.EncodeToString(signing.Encode(message)) + "\n")
@@ -53,6 +54,7 @@ func TestAlteredCertificateIsRejected(t *testing.T) {
 		"epoch":          func(c *freshness.Certificate) { c.Header.Epoch++ },
 		"expiry":         func(c *freshness.Certificate) { c.ExpiryUnixMilli++ },
 		"nonce root":     func(c *freshness.Certificate) { c.NonceRoot[0] = 1 },
+		"kind":           func(c *freshness.Certificate) { c.IsInstant = true },
 		"signature":      func(c *freshness.Certificate) { c.Shares[4].Signature[0] ^= 1 },
 		"missing share":  func(c *freshness.Certificate) { c.Shares = c.Shares[1:] },
 		"repeated share": func(c *freshness.Certificate) { c.Shares[1] = c.Shares[0] },
@@ -94,6 +96,9 @@ func TestNestedNonceTreesProveExactlyTheirNonces(t *testing.T) {
 				t.Errorf("nonce %d of %d: CheckNonce = %v, and %v for another nonce", index, nonceCount, own, other)
 			}
 		}
+	}
+	if instant := (freshness.Certificate{NonceRoot: signing.Hash{1}, IsInstant: true}); instant.CheckNonce(signing.Hash{1}) == nil || instant.CheckInstant(signing.Hash{1}) != nil {
+		t.Error("an instant certificate must pass only CheckInstant")
 	}
 	if (freshness.Certificate{}).CheckNonce(signing.Hash{}) == nil {
 		t.Error("a certificate without a nonce root proves the zero nonce")

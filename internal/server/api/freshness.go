@@ -13,10 +13,10 @@ import (
 // importTimeout is how long a request waits for the ledger to reach an epoch that peers have proven.
 const importTimeout = 1500 * time.Millisecond
 
-// CheckFreshness reports whether the ledger is fresh. It returns within a second.
+// CheckFreshness reports whether the ledger is fresh. It returns within 2.5 s.
 func (h *Handler) CheckFreshness(ctx context.Context) protocol.Freshness {
-	proof, epoch := h.config.Freshness.FindProof(ctx)
-	freshness := protocol.Freshness{IsUnconfirmed: proof == nil}
+	epoch, hasProof := h.config.Freshness.FindFreshEpoch(ctx)
+	freshness := protocol.Freshness{IsUnconfirmed: !hasProof}
 	if epoch > h.config.Ledger.Current().Header.Epoch {
 		freshness.MissingEpoch = epoch
 	}

@@ -17,8 +17,10 @@ import (
 
 // Freshness supplies the voters' signatures. certifier.Service implements it.
 type Freshness interface {
-	// FindProof returns a certificate, or nil, and the earliest epoch from which an answer is fresh now.
-	FindProof(ctx context.Context) (proof *certifier.Proof, epoch uint64)
+	// FindProof returns a certificate with an expiry, or nil.
+	FindProof(ctx context.Context) *certifier.Proof
+	// FindFreshEpoch returns the earliest epoch from which an answer is fresh. ok is false without a certificate.
+	FindFreshEpoch(ctx context.Context) (epoch uint64, ok bool)
 	// ProveNonce returns a certificate that includes nonce, or nil.
 	ProveNonce(ctx context.Context, nonce signing.Hash) *certifier.Proof
 	// CollectWaits returns a quorum's acknowledgements of the ledger's epoch.
@@ -36,7 +38,7 @@ func addFreshness(ctx context.Context, config Config, query protocol.Query, answ
 	switch {
 	case !query.Fresh || query.Pinned:
 	case query.Nonce == signing.Hash{}:
-		proof, _ = config.Freshness.FindProof(ctx)
+		proof = config.Freshness.FindProof(ctx)
 	default:
 		proof = config.Freshness.ProveNonce(ctx, query.Nonce)
 	}

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -35,8 +34,8 @@ type Catchup interface {
 
 // Freshness holds the voters' certificate. certifier.Service implements it.
 type Freshness interface {
-	// FindProof returns a certificate, or nil, and the earliest epoch from which an answer is fresh now.
-	FindProof(ctx context.Context) (proof *certifier.Proof, epoch uint64)
+	// FindFreshEpoch returns the earliest epoch from which an answer is fresh. ok is false without a certificate.
+	FindFreshEpoch(ctx context.Context) (epoch uint64, ok bool)
 }
 
 // Directory describes servers. api.Handler implements it.
@@ -71,7 +70,7 @@ func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	if err := l.checkReady(); err != nil {
 		return gateway.File{}, err
 	}
-	proof, freshEpoch := l.Freshness.FindProof(ctx)
+	freshEpoch, hasProof := l.Freshness.FindFreshEpoch(ctx)
 	result := l.resolveStored(reference)
 	isPinnedAhead := reference.Kind == gateway.ByPath && reference.Epoch != gateway.LatestEpoch && reference.Epoch > result.epoch
 	if isPinnedAhead { // Its command may not have waited.
@@ -79,11 +78,11 @@ func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gate
 			return gateway.File{}, err
 		}
 	}
-	if isPinnedAhead || proof == nil || result.epoch < freshEpoch {
-		result = l.resolveNewest(ctx, reference, proof != nil)
+	if isPinnedAhead || !hasProof || result.epoch < freshEpoch {
+		result = l.resolveNewest(ctx, reference, hasProof)
 	}
 	switch {
-	case proof != nil && result.epoch >= freshEpoch:
+	case hasProof && result.epoch >= freshEpoch:
 		return result.file, result.err
 	case result.err == nil:
 		result.file.IsUnconfirmed = true
@@ -225,13 +224,13 @@ func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bo
 	if err := l.checkReady(); err != nil {
 		return 0, false, err
 	}
-	proof, freshEpoch := l.Freshness.FindProof(ctx)
+	freshEpoch, hasProof := l.Freshness.FindFreshEpoch(ctx)
 	newer := l.Catchup.NewerEpoch()
 	epoch = l.Ledger.Current().Header.Epoch
-	if newer != nil && (proof == nil || epoch < freshEpoch) {
+	if newer != nil && (!hasProof || epoch < freshEpoch) {
 		epoch = max(epoch, newer.Epoch)
 	}
-	return epoch, proof != nil && epoch >= freshEpoch, nil
+	return epoch, hasProof && epoch >= freshEpoch, nil
 }
 
 // List implements gateway.Catalog. Each batch uses the newest tree, which answers

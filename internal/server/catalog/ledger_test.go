@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -26,11 +25,11 @@ type fakeCatchup struct {
 	missingEpochCount uint64
 }
 
-func (c *fakeCatchup) FindProof(context.Context) (*certifier.Proof, uint64) {
+func (c *fakeCatchup) FindFreshEpoch(context.Context) (uint64, bool) {
 	if c.isIsolated {
-		return nil, 0
+		return 0, false
 	}
-	return &certifier.Proof{}, c.store.Current().Header.Epoch + c.missingEpochCount
+	return c.store.Current().Header.Epoch + c.missingEpochCount, true
 }
 
 func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }

@@ -70,7 +70,7 @@ func (l *Ledger) FindNewerPurges(ctx context.Context, state *ledger.State) (map[
 	if len(purgeEpochs) == 0 {
 		return nil, nil // A request for a certificate would make every command wait.
 	}
-	if proof, freshEpoch := l.Freshness.FindProof(ctx); proof == nil || newer.Epoch < freshEpoch {
+	if freshEpoch, hasProof := l.Freshness.FindFreshEpoch(ctx); !hasProof || newer.Epoch < freshEpoch {
 		return nil, nil
 	}
 	return purgeEpochs, nil

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -57,12 +56,12 @@ type laggingFreshness struct {
 	network *stalledNetwork
 }
 
-func (f laggingFreshness) FindProof(ctx context.Context) (*certifier.Proof, uint64) {
+func (f laggingFreshness) FindFreshEpoch(ctx context.Context) (uint64, bool) {
 	if f.network.isCutOff.Load() {
-		return nil, 0
+		return 0, false
 	}
 	_, _ = f.catchup.FindNewestEpoch(ctx) // The catalog compares the epochs.
-	return &certifier.Proof{}, f.source.Current().Header.Epoch
+	return f.source.Current().Header.Epoch, true
 }
 
 type laggingServer struct {

@@ -134,7 +134,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	s.Gossip.OnEpoch(s.Catchup.Notify)
 	s.Certifier = certifier.New(certifier.Config{
 		Key: n.key, Ledger: s.Ledger, Network: s.Network, ReadClock: s.Gossip.VoterClock.ReadBounds,
-		NotifyEpoch: s.Catchup.Notify, Metrics: s.metrics,
+		NotifyEpoch: s.Catchup.Notify, AuditInterval: s.policy.AuditInterval, Metrics: s.metrics,
 		CheckHalted: func() error {
 			return cmp.Or(s.Catchup.CheckHalted(), n.anchor.Get().CheckVoting(s.Ledger.Current().Header.Epoch+1))
 		},

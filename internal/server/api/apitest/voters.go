@@ -22,14 +22,21 @@ func (v voters) selectCheckpoint() certificate.Checkpoint {
 	return v.server.mesh.Source.Current().Checkpoint()
 }
 
-func (v voters) FindProof(context.Context) (proof *certifier.Proof, epoch uint64) {
+func (v voters) FindFreshEpoch(context.Context) (epoch uint64, ok bool) {
 	if v.server.IsIsolated.Load() {
-		return nil, 0
+		return 0, false
+	}
+	return v.selectCheckpoint().Header.Epoch, true
+}
+
+func (v voters) FindProof(context.Context) *certifier.Proof {
+	if v.server.IsIsolated.Load() {
+		return nil
 	}
 	source := v.server.mesh.Source
 	expiry := time.Now().Add(freshness.Lifetime + time.Duration(v.server.mesh.VoterClockOffset.Load()))
 	signed := freshnesstest.CertifyUntil(source.Archive, v.selectCheckpoint(), expiry)
-	return certifier.NewProof(signed), signed.Header.Epoch
+	return certifier.NewProof(signed)
 }
 
 func (v voters) ProveNonce(_ context.Context, nonce signing.Hash) *certifier.Proof {
