@@ -100,16 +100,13 @@ func (h *Handler) getHolders(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, &statusError{http.StatusBadRequest, err}
 	}
+	staleErr := h.ConfirmLedger(request.Context())
 	record, ok, err := h.config.Ledger.LookupHash(id, false)
-	if err == nil && (!ok || !record.IsLive() || h.isRetiredInNewerEpoch(request.Context(), record)) {
-		if err := h.ConfirmLedger(request.Context()); err != nil {
-			return nil, err
-		}
-		record, ok, err = h.config.Ledger.LookupHash(id, false)
-	}
 	switch {
 	case err != nil:
 		return nil, err
+	case staleErr != nil && (!ok || !record.IsLive() || h.isRetiredInNewerEpoch(request.Context(), record)):
+		return nil, staleErr
 	case !ok:
 		return nil, newStatusError(http.StatusNotFound, "no file has blake3=%s", id)
 	case !record.IsLive():
