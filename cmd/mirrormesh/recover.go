@@ -226,6 +226,7 @@ func newRecoveryReport(result catchup.RecoveryResult) recoveryReport {
 		report.Description = append(report.Description, fmt.Sprintf("Upgrade the archive to format %d.", file.Members.Format))
 	}
 	report.Description = append(report.Description, fmt.Sprintf("Quorum after: %d of %d voters.", file.First.NextVoters.QuorumSize(), len(file.First.NextVoters)))
+	report.Description = append(report.Description, "A server that signs votes no more until this recovery, or a later one, starts.")
 	if err := file.CheckSignatures(); err != nil && !result.IsStarted {
 		report.MissingSignatures = err.Error()
 	}

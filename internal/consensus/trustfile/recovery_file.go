@@ -3,7 +3,6 @@ package trustfile
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
@@ -69,15 +68,7 @@ func (f *RecoveryFile) UnmarshalJSON(data []byte) error {
 
 // LoadRecoveryFile reads and verifies a recovery file.
 func LoadRecoveryFile(path string) (RecoveryFile, error) {
-	var document recoveryDocument
-	if err := textfile.ReadJSON(path, MaxRecoveryFileBytes, recoveryFormat, &document); err != nil {
-		return RecoveryFile{}, fmt.Errorf("load recovery file: %w", err)
-	}
-	file, err := document.verify()
-	if err != nil {
-		return RecoveryFile{}, fmt.Errorf("load recovery file %s: %w", path, err)
-	}
-	return file, nil
+	return loadVerified(path, "recovery file", recoveryFormat, recoveryDocument.verify)
 }
 
 func (d recoveryDocument) verify() (RecoveryFile, error) {

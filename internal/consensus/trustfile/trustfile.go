@@ -65,15 +65,19 @@ func (f File) Save(path string) error { return durable.WriteFile(path, f.Encode(
 
 // Load reads and verifies an archive file.
 func Load(path string) (File, error) {
-	var encoded document
+	return loadVerified(path, "archive file", format, document.verify)
+}
+
+// loadVerified reads the JSON document at path, and returns the result of verify. kind names the file in an error.
+func loadVerified[Document, Result any](path, kind, format string, verify func(Document) (Result, error)) (result Result, err error) {
+	var encoded Document
 	if err := textfile.ReadJSON(path, maxFileBytes, format, &encoded); err != nil {
-		return File{}, fmt.Errorf("load archive file: %w", err)
+		return result, fmt.Errorf("load %s: %w", kind, err)
 	}
-	file, err := encoded.verify()
-	if err != nil {
-		return File{}, fmt.Errorf("load archive file %s: %w", path, err)
+	if result, err = verify(encoded); err != nil {
+		err = fmt.Errorf("load %s %s: %w", kind, path, err)
 	}
-	return file, nil
+	return result, err
 }
 
 func (d document) verify() (File, error) {
