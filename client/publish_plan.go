@@ -163,7 +163,7 @@ func decideAction(p *publication, file *plannedFile) error {
 }
 
 func newChangedPathError(path string, epoch uint64) error {
-	return fmt.Errorf("%w: another publisher changed path %q in epoch %d", ErrConflict, path, epoch)
+	return fmt.Errorf("%w: another publisher changed path %q in epoch %d; if that was your own earlier command that timed out, repeat this one", ErrConflict, path, epoch)
 }
 
 // lookupPriors finds the state of the paths of files in the plan's epoch, and the files above and under them.

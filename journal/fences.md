@@ -50,4 +50,6 @@ The set-up differs from that of the earlier experiments, so compare within a row
 - The last cell: commands that fence the same paths without a pause delay a large publication until one gap is long enough. A base epoch in the future would end that, and also let an abandoned change pass a fence.
 - Publications and receipts still expire by epochs. At 50 epochs a second, a change that takes more than 20 s to send expires on its way, as it did before.
 - The voters cannot evaluate the library's `IsExcluded`. Reservations used to make a cooperating writer of such paths wait, and a program must now pass `ExcludedPatterns` to be safe from one.
+- A change that timed out can be certified between the next command's plan and its submission. With other content that is a conflict, where the local log used to cancel it first.
+  On real processes it happened in 2 of 6 publications that directly followed an outage. Nothing certified tells such a change from a concurrent command, and a wrong overwrite costs more than a repetition.
 - A command that changes nothing now costs an epoch.
