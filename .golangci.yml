@@ -24,6 +24,7 @@ linters:
             - "**/client/identity/*.go"
             - "**/client/report/*.go"
             - "**/internal/transfer/schedule/*.go"
+            - "**/internal/transfer/renewal/*.go"
             - "**/internal/server/pacing/*.go"
             - "**/internal/consensus/epoch/*.go"
             - "**/internal/storage/placement/*.go"

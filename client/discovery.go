@@ -27,7 +27,7 @@ type discovery struct {
 	request   singleFlight
 	// requestedAt belongs to the caller that runs request.
 	requestedAt time.Time
-	// mirrors holds the discovered servers until a holder map comes with a freshness certificate.
+	// mirrors holds the discovered servers. They stay beside every holder map, which may be that of a cut-off server.
 	mirrors atomic.Pointer[[]download.Mirror]
 }
 

@@ -186,10 +186,8 @@ func (c *Client) storeHolderMap(answer protocol.Answer) {
 	caches := schedule.SelectCaches(holders.mirrors)
 	c.downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		scheduler.SetCaches(caches)
-		if answer.Routing != nil { // A server of the first release states no region or link.
-			for _, mirror := range holders.mirrors[:holders.reportedCount] {
-				scheduler.ReplaceMirror(mirror)
-			}
+		for _, mirror := range holders.mirrors[:holders.reportedCount] {
+			scheduler.ReplaceMirror(mirror)
 		}
 	})
 	c.downloader.MeasureDistances(caches)
