@@ -37,7 +37,7 @@ func (p *Publisher) ListStages(ctx context.Context) ([]Stage, error) {
 		if err != nil {
 			return nil, err
 		}
-		stages = append(stages, Stage{stage.ID.Name, stage.OperationCount, stage.ByteCount, time.UnixMilli(stage.UpdatedUnixMilli).UTC(), stage.GetExpiryTime().UTC()})
+		stages = append(stages, Stage{stage.ID.Name, stage.Contents.OperationCount, stage.ByteCount, time.UnixMilli(stage.UpdatedUnixMilli).UTC(), stage.GetExpiryTime().UTC()})
 	}
 	return stages, nil
 }
@@ -88,7 +88,7 @@ type stageWriter struct {
 	publisher *Publisher
 	id        changeset.StageID
 	owner     changeset.StageOwner
-	hasher    changeset.StageHasher
+	contents  changeset.StageContents
 	removals  *batcher[manifest.Key]
 	// next yields the staged operations. It is ahead of the call, so it never meets the call's own batches.
 	next  func() (changeset.Operation, error, bool)
@@ -133,7 +133,7 @@ func (w *stageWriter) removeBefore(key manifest.Key) error {
 
 // mergeOperation takes the call's next operation, and reports whether the stage has it.
 func (w *stageWriter) mergeOperation(operation changeset.Operation) (isStaged bool, _ error) {
-	w.hasher.AddOperation(operation)
+	w.contents.AddOperation(operation)
 	if err := w.removeBefore(operation.PriorKey()); err != nil || !w.hasStaged || w.staged.PriorKey() != operation.PriorKey() {
 		return false, err
 	}
@@ -150,7 +150,7 @@ func (w *stageWriter) commit(ctx context.Context, body changeset.Publication) (*
 	if err := w.removals.flush(); err != nil {
 		return nil, err
 	}
-	contents := w.hasher.Sum()
+	contents := w.contents
 	if contents.OperationCount > 0 {
 		body.Stage = &changeset.StageChange{Action: changeset.StageCommit, Name: w.id.Name, Contents: contents}
 	}

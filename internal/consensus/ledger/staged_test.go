@@ -95,12 +95,12 @@ func TestInvalidCommitIsRejected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := ledgertest.Open(t, archive)
-			var hasher changeset.StageHasher
+			var contents changeset.StageContents
 			for _, path := range test.staged {
 				l.Stage("name", add(path))
-				hasher.AddOperation(add(path))
+				contents.AddOperation(add(path))
 			}
-			commit := l.SignStageChange(changeset.StageChange{Action: changeset.StageCommit, Name: "name", Contents: hasher.Sum()})
+			commit := l.SignStageChange(changeset.StageChange{Action: changeset.StageCommit, Name: "name", Contents: contents})
 			test.later(l)
 			requireRejection(t, l.CheckChange(commit), test.expected)
 			proposal, err := l.BuildProposal([]changeset.Change{commit, l.Sign(add("other"))}, time.Now())
@@ -111,6 +111,97 @@ func TestInvalidCommitIsRejected(t *testing.T) {
 			proposal.Header.ChangeSetHash = changeset.Set{commit}.Hash()
 			requireRejection(t, l.CheckProposal(proposal.Header, changeset.Set{commit}), test.expected)
 		})
+	}
+}
+
+// drawOperation returns an operation that is valid by its prior, on one of a few paths that nest.
+func drawOperation(l *ledgertest.Ledger, random *rand.Rand) changeset.Operation {
+	paths := []string{"a", "a.txt", "a/b", "a/b.txt", "a/b/c", "a/b/d", "a/b/c/e", "a/f", "g"}
+	operation := changesettest.Put(l.Tree(), paths[random.IntN(len(paths))], make([]byte, random.IntN(3)))
+	switch draw := random.IntN(4); {
+	case operation.Kind == changeset.Add || draw == 0:
+		return operation
+	case draw == 1:
+		return changesettest.Retire(l.Tree(), operation.Path, "test")
+	default:
+		return changesettest.Delete(l.Tree(), operation.Path)
+	}
+}
+
+func TestCommitIsValidExactlyIfOnePublicationOfItsOperationsIs(t *testing.T) {
+	random, l, verdictCounts := rand.New(rand.NewPCG(3, 4)), ledgertest.Open(t, archive), map[bool]int{}
+	staged, baseEpoch := map[manifest.Key]changeset.Operation{}, uint64(0)
+	for range 1500 {
+		switch operation, draw := drawOperation(l, random), random.IntN(12); {
+		case draw < 5:
+			staged[operation.PriorKey()] = operation
+			l.Stage("name", operation)
+		case draw < 7:
+			delete(staged, operation.PriorKey())
+			l.Advance(l.SignStageChange(changeset.StageChange{Action: changeset.StageBatch, Name: "name", Removed: []manifest.Key{operation.PriorKey()}}))
+		case draw < 10 && l.CheckChange(l.Sign(operation)) == nil:
+			l.Apply(operation)
+		case draw == 10:
+			fence := &changeset.Precondition{Epoch: manifest.NewestEpoch, Ranges: []manifest.PathRange{manifest.NewDirectoryRange("a")}, Exclusions: []string{operation.Path}}
+			baseEpoch = l.Advance(changesettest.SignAt(archive, l.Current().Members, l.Current().Header.Epoch, changeset.Publication{Precondition: fence})).Header.Epoch - 1
+		default:
+			clear(staged)
+			l.Advance(l.SignStageChange(changeset.StageChange{Action: changeset.StageDiscard, Name: "name"}))
+		}
+		commit := &changeset.StageChange{Action: changeset.StageCommit, Name: "name"}
+		for _, operation := range staged {
+			commit.Contents.AddOperation(operation)
+		}
+		check := func(publication changeset.Publication) error {
+			return l.CheckChange(changesettest.SignAt(archive, l.Current().Members, baseEpoch, publication))
+		}
+		if len(staged) > 0 {
+			actual, expected := check(changeset.Publication{Stage: commit}), check(changeset.Publication{Operations: slices.Collect(maps.Values(staged))})
+			if verdictCounts[actual == nil]++; (actual == nil) != (expected == nil) {
+				t.Fatalf("commit of %+v: err=%v, expected %v", staged, actual, expected)
+			}
+		} else if row, err := findFirstRow(l, "j"); row != "" || err != nil {
+			t.Fatalf("row=%q err=%v remains without a stage", row, err)
+		}
+		baseEpoch = l.Current().Header.Epoch
+	}
+	if verdictCounts[true] < 100 || verdictCounts[false] < 100 {
+		t.Errorf("verdictCounts=%v, expected at least 100 of each", verdictCounts)
+	}
+}
+
+func findFirstRow(l *ledgertest.Ledger, prefix string) (key string, _ error) {
+	err := l.Current().Table.Scan(prefix, "", func(row manifest.Row) bool { key = row.Key; return false })
+	return key, err
+}
+
+func TestPurgeRemovesTheStagedOperationsOfItsObject(t *testing.T) {
+	l, secret := ledgertest.Open(t, archive), changesettest.Add("secret", []byte("secret"))
+	addedEpoch := l.Apply(secret).Header.Epoch
+	copied := changesettest.Add("copy", []byte("secret"))
+	commit := l.Stage("earlier", copied, changesettest.Add("other", nil))
+	l.Retire("test", "secret")
+	state := l.Advance(l.NewPurge("secret", addedEpoch), l.SignStageChange(newBatch("same epoch"), copied))
+	record, _, err := l.LookupID(secret.Object.ID)
+	if err != nil || state.FindPurgeEpoch(record) != state.Header.Epoch || state.Header.StagedCount != 1 {
+		t.Errorf("record=%+v err=%v stagedCount=%d, expected a purge in effect and 1", record, err, state.Header.StagedCount)
+	}
+	requireRejection(t, l.CheckChange(l.SignStageChange(commit)), changeset.CodeStage)
+}
+
+func TestCommitRespectsPrefixesThatWereSetAfterItsBatches(t *testing.T) {
+	l, add := ledgertest.Open(t, archive), func(path string) changeset.Operation { return changesettest.Add(path, nil) }
+	commits := map[string]changeset.StageChange{}
+	for _, path := range []string{"a", "b.txt", "b/c", "c/d", "d", "e"} {
+		commits[path] = l.Stage(path, add("b/a"), add(path))
+	}
+	changePublisher(l, membership.Change{Kind: membership.UpdatePublisher, PathPrefixes: []string{"b", "d"}})
+	for path, commit := range commits {
+		if err := l.CheckChange(l.SignStageChange(commit)); path == "b/c" || path == "d" {
+			requireNoError(t, err)
+		} else {
+			requireRejection(t, err, changeset.CodeUnauthorized)
+		}
 	}
 }
 
@@ -146,6 +237,11 @@ func TestEndOfAStageIsTheOnlyChangeOfItsSet(t *testing.T) {
 	}
 }
 
+func changePublisher(l *ledgertest.Ledger, change membership.Change) {
+	change.Keys, change.LastValidEpoch, change.Revision = append(change.Keys, archive.PublisherKey.Public()), l.Current().Header.Epoch+1, l.Current().Members.AdminRevision
+	l.Advance(changeset.Change{Membership: new(membership.SignedChange{Change: change}.Endorse(archive.ID, archive.AdminKey))})
+}
+
 func advanceAt(t *testing.T, l *ledgertest.Ledger, now time.Time) {
 	t.Helper()
 	proposal, err := l.BuildProposal(nil, now)
@@ -166,9 +262,7 @@ func TestStageEndsAfterItsLifetimeOrARevocation(t *testing.T) {
 		}
 	}
 	l.Stage("name", changesettest.Add("a", nil))
-	revocation := membership.Change{Kind: membership.RevokePublisher, LastValidEpoch: l.Current().Header.Epoch + 1, Revision: l.Current().Members.AdminRevision}
-	revocation.Keys = append(revocation.Keys, archive.PublisherKey.Public())
-	l.Advance(changeset.Change{Membership: new(membership.SignedChange{Change: revocation}.Endorse(archive.ID, archive.AdminKey))})
+	changePublisher(l, membership.Change{Kind: membership.RevokePublisher})
 	if header := l.Advance().Header; header.StagedCount != 0 || header.FileCount != 0 {
 		t.Errorf("header=%+v after a revocation, expected no file and no staged operation", header)
 	}
@@ -227,12 +321,12 @@ func TestHoldersSeeStagedObjectsAndReadersDoNot(t *testing.T) {
 			clear(staged)
 			source.Advance(source.SignStageChange(changeset.StageChange{Action: changeset.StageDiscard, Name: "name"}))
 		default:
-			var hasher changeset.StageHasher
+			var contents changeset.StageContents
 			for _, key := range keys {
-				hasher.AddOperation(staged[key])
+				contents.AddOperation(staged[key])
 			}
 			clear(staged)
-			source.Advance(source.SignStageChange(changeset.StageChange{Action: changeset.StageCommit, Name: "name", Contents: hasher.Sum()}))
+			source.Advance(source.SignStageChange(changeset.StageChange{Action: changeset.StageCommit, Name: "name", Contents: contents}))
 		}
 		verifyStagedViews(t, source, staged)
 		if follower := []*ledgertest.Ledger{importer, rebuilder, nil, nil}[random.IntN(4)]; follower != nil {

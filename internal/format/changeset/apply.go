@@ -73,11 +73,8 @@ func (s State) Check(change Change) error {
 	if change.Files == nil {
 		return s.newSelection().addMembership(change)
 	}
-	selected := s.newSelection()
-	if _, err := selected.addFiles(change.Files); err != nil || selected.judge == nil {
-		return err
-	}
-	return (&stageEnd{id: selected.judge.id, judge: selected.judge}).visitChunks(s, func(stageChunk) error { return nil })
+	_, err := s.newSelection().addFiles(change.Files)
+	return err
 }
 
 // Build selects the next epoch's set from pending. Where changes conflict or do not fit, the
@@ -205,8 +202,6 @@ type selection struct {
 	hasPublication map[signing.Hash]bool
 	// hasRow is by the key of each tag and merged header.
 	hasRow map[string]bool
-	// judge is that of the last publication, if it is a commit.
-	judge *commitJudge
 }
 
 func (s State) newSelection() *selection {
@@ -228,9 +223,6 @@ func (s *selection) addFiles(change *FileChange) (Publication, error) {
 	}
 	if publication.Stage.endsStage() && len(s.accepted) > 0 {
 		return Publication{}, newRejection(CodeDeferred, "", "the end of a stage must be the only change of its set")
-	}
-	if s.judge, err = newCommitJudge(s.state, change, publication); err != nil {
-		return Publication{}, err
 	}
 	if err := s.preconditions.checkPublication(publication); err != nil {
 		return Publication{}, err
@@ -300,17 +292,7 @@ func (s State) build(candidates []candidate, unixMilli int64, pendingEditor *mem
 		}
 		members = append(members, member)
 	}
-	end := selected.written.stageEnd
-	if end != nil {
-		end.judge = selected.judge
-	}
 	result, err := s.computeResult(members, selected.written, editor.Result(), unixMilli)
-	if rejection, ok := errors.AsType[*Rejection](err); ok && end != nil { // The set's only change is invalid, so the others get their turn.
-		others := slices.DeleteFunc(slices.Clone(candidates), func(other candidate) bool { return other.hash == members[0].hash })
-		if result, rejections, err = s.build(others, unixMilli, pendingEditor); err == nil {
-			rejections[members[0].hash] = rejection
-		}
-	}
 	return result, rejections, err
 }
 

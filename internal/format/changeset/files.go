@@ -51,7 +51,7 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 		return Publication{}, err
 	}
 	if publication.Stage != nil { // The commit judges the paths, since another batch may delete what is in their way.
-		return publication, checkStageChange(s, StageID{change.Publication.Signer, publication.Stage.Name}, publication)
+		return publication, checkStageChange(s, change, publication)
 	}
 	return publication, s.checkAdditions(operations)
 }
@@ -79,7 +79,7 @@ func (s State) checkOrder(change *FileChange, publication Publication) error {
 	if err := s.checkBase(change, publication.LastValidEpoch); err != nil {
 		return err
 	}
-	if err := s.checkPriors(publication.Operations); err != nil {
+	if err := s.checkPriors(publication.Operations); err != nil || publication.Stage != nil { // No fence concerns a batch, which changes no path.
 		return err
 	}
 	return s.checkFences(*change.BaseEpoch, publication.Operations)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -28,15 +29,14 @@ type nextTrees struct {
 
 // computeNextTrees applies written, and first the end of a stage if the set or an expiry causes one.
 func computeNextTrees(parent State, written writeSet, unixMilli int64) (*nextTrees, error) {
-	batches := newStageEditor(parent)
-	for _, batch := range written.batches {
-		if err := batches.addBatch(batch.id, batch.publication); err != nil {
-			return nil, err
-		}
+	batches, err := editStages(parent, written)
+	if err != nil {
+		return nil, err
 	}
+	rows, err := batches.listRows(unixMilli)
 	next := &nextTrees{tree: parent.Tree, table: parent.Table, stagedCount: batches.operationCount, epoch: parent.nextEpoch(), unixMilli: unixMilli}
-	end, err := written.stageEnd, error(nil)
-	if end == nil {
+	end := written.stageEnd
+	if end == nil && err == nil {
 		end, err = findExpiredStage(parent, batches)
 	}
 	if end != nil && err == nil {
@@ -45,7 +45,26 @@ func computeNextTrees(parent State, written writeSet, unixMilli int64) (*nextTre
 	if err != nil {
 		return nil, err
 	}
-	return next, next.update(written.entries, slices.Concat(written.rows, batches.listRows(unixMilli)))
+	return next, next.update(written.entries, slices.Concat(written.rows, rows))
+}
+
+// editStages applies the batches of written, and its purges.
+func editStages(parent State, written writeSet) (*stageEditor, error) {
+	editor, isPurged := newStageEditor(parent), map[content.ID]bool{}
+	for _, batch := range written.batches {
+		if err := cmp.Or(editor.addBatch(batch.id, batch.publication), editor.addJunctions(batch.id, batch.publication.Operations)); err != nil {
+			return nil, err
+		}
+	}
+	for _, entry := range written.entries {
+		if entry.PurgedEpoch == parent.nextEpoch() {
+			isPurged[entry.Object.ID] = true
+		}
+	}
+	if len(isPurged) == 0 {
+		return editor, nil
+	}
+	return editor, editor.removePurged(isPurged)
 }
 
 // update also records the epoch's time in each of entries that a publisher adds from format 4.

@@ -24,6 +24,8 @@ const (
 	// StagePrefix starts the key of the table row of each [Stage], and StagedOperationPrefix that of each of its operations.
 	StagePrefix           = "S"
 	StagedOperationPrefix = "s"
+	// junctionPrefix starts the key of each path that a commit must check for being both a file and a directory.
+	junctionPrefix = "j"
 )
 
 // StageAction selects what a [StageChange] does.
@@ -60,12 +62,6 @@ type StageOwner struct {
 
 func (o StageOwner) precedes(other StageOwner) bool {
 	return cmp.Or(cmp.Compare(o.Epoch, other.Epoch), cmp.Compare(o.UnixNano, other.UnixNano)) < 0
-}
-
-// StageContents identifies the operations of a stage.
-type StageContents struct {
-	OperationCount uint64       `cbor:"1,keyasint"`
-	Digest         signing.Hash `cbor:"2,keyasint"`
 }
 
 // endsStage accepts a nil change.
@@ -116,14 +112,17 @@ type StageID struct {
 
 // Stage is the certified summary of a stage. It exists while the stage has an operation.
 type Stage struct {
-	ID             StageID `cbor:"1,keyasint"`
-	OperationCount uint64  `cbor:"2,keyasint"`
+	ID       StageID       `cbor:"1,keyasint"`
+	Contents StageContents `cbor:"2,keyasint"`
 	// ByteCount totals the objects of the operations, modulo 2^64.
 	ByteCount uint64 `cbor:"3,keyasint"`
 	// UpdatedUnixMilli is the time of the epoch of the last batch.
 	UpdatedUnixMilli int64 `cbor:"4,keyasint"`
 	// Owner is the last of those of its batches.
 	Owner StageOwner `cbor:"5,keyasint"`
+	// BaseEpoch is the parent of the first batch, and Directory the deepest one above every path that a batch has had.
+	BaseEpoch uint64 `cbor:"6,keyasint"`
+	Directory string `cbor:"7,keyasint"`
 }
 
 // GetExpiryTime returns the time after which an epoch discards s.
@@ -141,21 +140,24 @@ func (i StageID) computeHash() string {
 
 func (i StageID) formatKey() string { return FormatStagePrefix(i.Publisher) + i.computeHash() }
 
+func (i StageID) formatJunctionPrefix() string { return junctionPrefix + i.computeHash() }
+
 // ParseStage decodes a row with [StagePrefix].
 func ParseStage(row manifest.Row) (Stage, error) { return signing.Decode[Stage](row.Value) }
 
+// scanRows is [manifest.Table.Scan] until visit fails.
+func scanRows(table manifest.Table, prefix, after string, visit func(manifest.Row) error) (failure error) {
+	err := table.Scan(prefix, after, func(row manifest.Row) bool { failure = visit(row); return failure == nil })
+	return cmp.Or(err, failure)
+}
+
 // listStages returns the stages whose keys start with prefix.
 func listStages(table manifest.Table, prefix string) (stages []Stage, _ error) {
-	var parseErr error
-	err := table.Scan(prefix, "", func(row manifest.Row) bool {
-		var stage Stage
-		stage, parseErr = ParseStage(row)
+	err := scanRows(table, prefix, "", func(row manifest.Row) error {
+		stage, err := ParseStage(row)
 		stages = append(stages, stage)
-		return parseErr == nil
+		return err
 	})
-	if parseErr != nil {
-		return nil, parseErr
-	}
 	return stages, err
 }
 

@@ -26,8 +26,6 @@ type PageStore interface {
 type stageEnd struct {
 	id       StageID
 	isCommit bool
-	// judge is nil unless the commit is yet to be judged. That shares the one pass over the stage with applying it.
-	judge *commitJudge
 }
 
 // stageChunk is what some operations of a stage write.
@@ -39,7 +37,7 @@ type stageChunk struct {
 	err   error
 }
 
-// findExpiredStage returns the first stage that has expired or whose publisher is revoked, and that has no batch in the set.
+// findExpiredStage returns the first stage that has expired or whose publisher is revoked, and that the set does not edit.
 func findExpiredStage(parent State, batches *stageEditor) (*stageEnd, error) {
 	if parent.Header.StagedCount == 0 {
 		return nil, nil
@@ -57,17 +55,15 @@ func findExpiredStage(parent State, batches *stageEditor) (*stageEnd, error) {
 // scanStage calls visit with the operations of a stage in order, a chunk at a time. visit may keep the chunk.
 func scanStage(table manifest.Table, id StageID, visit func([]Operation) error) error {
 	var chunk []Operation
-	var visitErr error
 	table.Source = manifest.NewReadAhead(table.Source)
-	err := table.Scan(id.FormatOperationPrefix(), "", func(row manifest.Row) bool {
-		var operation Operation
-		operation, visitErr = ParseStagedOperation(row)
-		if chunk = append(chunk, operation); visitErr == nil && len(chunk) == stageChunkOperationCount {
-			chunk, visitErr = make([]Operation, 0, len(chunk)), visit(chunk)
+	err := scanRows(table, id.FormatOperationPrefix(), "", func(row manifest.Row) error {
+		operation, err := ParseStagedOperation(row)
+		if chunk = append(chunk, operation); err == nil && len(chunk) == stageChunkOperationCount {
+			chunk, err = make([]Operation, 0, len(chunk)), visit(chunk)
 		}
-		return visitErr == nil
+		return err
 	})
-	if err = cmp.Or(err, visitErr); err != nil || len(chunk) == 0 {
+	if err != nil || len(chunk) == 0 {
 		return err
 	}
 	return visit(chunk)
@@ -80,17 +76,13 @@ func (e *stageEnd) deriveChunk(parent State, operations []Operation) stageChunk 
 	for index, operation := range operations {
 		chunk.rows[index].Key = formatOperationKey(prefix, operation.PriorKey())
 	}
-	if e.judge != nil {
-		chunk.err = e.judge.checkAgainstParent(parent, operations)
-	}
-	if e.isCommit && chunk.err == nil {
+	if e.isCommit {
 		chunk.entries, chunk.err = parent.appendEntries(make([]manifest.Entry, 0, 2*len(operations)), operations, e.id.Publisher)
 	}
 	return chunk
 }
 
 // visitChunks calls visit with each chunk of the stage in order, while later ones are read and derived.
-// If the commit is invalid, the error is a [*Rejection], and visit may have been called.
 func (e *stageEnd) visitChunks(parent State, visit func(stageChunk) error) error {
 	chunks := make(chan chan stageChunk, stageWorkerCount)
 	tasks, ctx := errgroup.WithContext(context.Background())
@@ -102,9 +94,6 @@ func (e *stageEnd) visitChunks(parent State, visit func(stageChunk) error) error
 			select {
 			case chunks <- derived:
 			case <-ctx.Done():
-			}
-			if e.judge != nil && ctx.Err() == nil {
-				return e.judge.checkSequence(operations)
 			}
 			return ctx.Err()
 		})
@@ -121,10 +110,7 @@ func (e *stageEnd) visitChunks(parent State, visit func(stageChunk) error) error
 		}
 		return err
 	})
-	if err := tasks.Wait(); err != nil || e.judge == nil {
-		return err
-	}
-	return e.judge.checkDigest()
+	return tasks.Wait()
 }
 
 // apply removes the stage from next, and writes its operations to the manifest if it is committed.
@@ -133,8 +119,13 @@ func (e *stageEnd) apply(parent State, next *nextTrees) error {
 		next.stagedCount, next.tree.Source = next.stagedCount-uint64(len(chunk.rows)), chunk.pages
 		return next.spillUpdate(parent.Pages, chunk.entries, chunk.rows)
 	})
+	rows := []manifest.Row{{Key: e.id.formatKey()}}
+	err = cmp.Or(err, scanRows(parent.Table, e.id.formatJunctionPrefix(), "", func(row manifest.Row) error {
+		rows = append(rows, manifest.Row{Key: row.Key})
+		return nil
+	}))
 	if err != nil {
 		return err
 	}
-	return next.spillUpdate(parent.Pages, nil, []manifest.Row{{Key: e.id.formatKey()}})
+	return next.spillUpdate(parent.Pages, nil, rows)
 }

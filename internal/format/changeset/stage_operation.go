@@ -1,10 +1,9 @@
 package changeset
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
-
-	"lukechampine.com/blake3"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -19,8 +18,6 @@ const (
 	stagedHeaderBytes = 1 + 8
 	// stagedObjectBytes covers the ID, the SHA-256, the size and the modification time.
 	stagedObjectBytes = 32 + 32 + 8 + 8
-
-	hasherBufferBytes = 16 << 10
 )
 
 // FormatOperationPrefix returns the prefix of the keys of the stage's operations, which ascend by [Operation.PriorKey].
@@ -63,36 +60,21 @@ func ParseStagedOperation(row manifest.Row) (Operation, error) {
 	return operation, nil
 }
 
-// StageHasher computes the [StageContents] of operations in ascending order of [Operation.PriorKey]. The zero value is usable.
-type StageHasher struct {
-	hasher *blake3.Hasher
-	// buffer is input that hasher lacks.
-	buffer         []byte
-	operationCount uint64
+// StageContents identifies a set of operations. The zero value is the empty set.
+type StageContents struct {
+	OperationCount uint64 `cbor:"1,keyasint"`
+	// Digest is the XOR of their hashes. It need not resist a chosen collision, since only one key writes a stage.
+	Digest signing.Hash `cbor:"2,keyasint"`
 }
 
-// AddOperation appends operation, which is valid.
-func (h *StageHasher) AddOperation(operation Operation) {
-	if h.hasher == nil {
-		h.hasher, h.buffer = blake3.New(len(signing.Hash{}), nil), []byte("mirrormesh/stage-contents/1\x00")
-	}
-	h.buffer = binary.BigEndian.AppendUint16(appendPriorKey(h.buffer, operation.PriorKey()), uint16(len(operation.Reason)))
-	h.buffer = appendStagedOperation(h.buffer, operation)
-	if h.operationCount++; len(h.buffer) >= hasherBufferBytes {
-		h.flush()
-	}
+// AddOperation adds operation, which is valid, and whose prior key no operation of c has.
+func (c *StageContents) AddOperation(operation Operation) {
+	c.toggleOperation(operation)
+	c.OperationCount++
 }
 
-func (h *StageHasher) flush() {
-	_, _ = h.hasher.Write(h.buffer) // A hash returns no error.
-	h.buffer = h.buffer[:0]
-}
-
-// Sum describes the operations so far. It is zero for none.
-func (h *StageHasher) Sum() StageContents {
-	if h.hasher == nil {
-		return StageContents{}
-	}
-	h.flush()
-	return StageContents{h.operationCount, signing.Hash(h.hasher.Sum(nil))}
+func (c *StageContents) toggleOperation(operation Operation) {
+	var buffer [256]byte // Typical operations stay on the stack.
+	digest := signing.HashBytes("staged-operation/1", appendStagedOperation(appendPriorKey(buffer[:0], operation.PriorKey()), operation))
+	subtle.XORBytes(c.Digest[:], c.Digest[:], digest[:])
 }

@@ -27,16 +27,22 @@ func FuzzParseStagedOperation(f *testing.F) {
 
 // The input follows docs/design/formats/changes.md.
 func TestStageDigestIsThatOfTheSpecification(t *testing.T) {
-	var hasher StageHasher
+	var contents StageContents
 	for _, operation := range stagedExamples {
-		hasher.AddOperation(operation)
+		contents.AddOperation(operation)
 	}
 	number := func(value byte) string { return string([]byte{7: value}) }
 	object := stagedExamples[0].Object
-	input := "mirrormesh/stage-contents/1\x00" +
-		"a\x00" + number(1) + "\x00\x00" + "\x01" + number(2) + string(object.ID[:]) + string(object.SHA256[:]) + number(1) + "\xff\xff\xff\xff\xff\xff\xff\xff" +
-		"b/c\x00" + number(3) + "\x00\x04" + "\x02" + number(0) + "test"
-	if actual, expected := hasher.Sum(), (StageContents{2, content.DescribeBytes([]byte(input)).ID}); actual != expected {
-		t.Errorf("Sum = %+v, expected %+v", actual, expected)
+	expected := StageContents{OperationCount: 2}
+	for _, input := range []string{
+		"a\x00" + number(1) + "\x01" + number(2) + string(object.ID[:]) + string(object.SHA256[:]) + number(1) + "\xff\xff\xff\xff\xff\xff\xff\xff",
+		"b/c\x00" + number(3) + "\x02" + number(0) + "test",
+	} {
+		for index, value := range content.DescribeBytes([]byte("mirrormesh/staged-operation/1\x00" + input)).ID {
+			expected.Digest[index] ^= value
+		}
+	}
+	if actual := contents; actual != expected {
+		t.Errorf("contents = %+v, expected %+v", actual, expected)
 	}
 }

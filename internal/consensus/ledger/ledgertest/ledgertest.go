@@ -159,15 +159,15 @@ func (l *Ledger) SignStageChange(change changeset.StageChange, operations ...cha
 	return changesettest.SignAt(l.Archive, state.Members, state.Header.Epoch, changeset.Publication{Operations: operations, Stage: &change})
 }
 
-// Stage puts operations into the stage called name. It returns the commit of exactly those, which are in order of path.
+// Stage puts operations into the stage called name. It returns the commit of exactly those.
 func (l *Ledger) Stage(name string, operations ...changeset.Operation) changeset.StageChange {
 	l.t.Helper()
-	var hasher changeset.StageHasher
+	var contents changeset.StageContents
 	for chunk := range slices.Chunk(operations, 4*changeset.MaxOperationCount) {
 		l.Advance(l.SignStageChange(changeset.StageChange{Action: changeset.StageBatch, Name: name}, chunk...))
 		for _, operation := range chunk {
-			hasher.AddOperation(operation)
+			contents.AddOperation(operation)
 		}
 	}
-	return changeset.StageChange{Action: changeset.StageCommit, Name: name, Contents: hasher.Sum()}
+	return changeset.StageChange{Action: changeset.StageCommit, Name: name, Contents: contents}
 }
