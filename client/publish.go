@@ -87,7 +87,7 @@ type PublishOptions struct {
 	// Delete deletes the extra paths. Their versions stay readable by epoch and by hash.
 	Delete bool
 	// ExcludedPatterns match the paths that are never extra. Each is a glob for a whole path in the archive, in
-	// which ** matches any number of directories. There are at most 256, of 1,024 bytes and 256 alternatives each.
+	// which ** matches any number of directories. There are at most 256, of 5,120 bytes and 256 alternatives each.
 	ExcludedPatterns []string
 	// IsExcluded, if not nil, reports whether a further path is never extra. The voters cannot evaluate
 	// it, so each change of such a path by another publisher makes the call plan again.

@@ -17,8 +17,8 @@ const (
 	// maxFenceRangeBytes bounds the encoding of the ranges from format 4, so that they fit a row.
 	maxFenceRangeBytes = manifest.MaxRowValueBytes - 8
 	MaxExclusionCount  = 256
-	// MaxExclusionBytes bounds one pattern.
-	MaxExclusionBytes = 1024
+	// MaxExclusionBytes bounds one pattern, which starts with its directory.
+	MaxExclusionBytes = manifest.MaxPathBytes + 1024
 	// maxAlternativeCount bounds the product of the alternatives in the braces of one pattern, each of which is tried.
 	maxAlternativeCount = 256
 )
