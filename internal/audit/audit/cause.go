@@ -61,7 +61,7 @@ var explanations = map[Cause]struct {
 	},
 	CauseBehind: {
 		Unverified, "It is connected, but does not reach the epoch that its auditors have.",
-		"Install the newest release, and check its log and the free space of its data directory. It is verified again when it has caught up.",
+		"Run 'mirrormesh doctor' there: it may have halted at a recovery, or lack disk space or the newest release. It is verified again when it has caught up.",
 	},
 	CauseNoAuditors: {
 		Unverified, "No server of another operator is online to audit it.",

@@ -77,7 +77,13 @@ func (t *Tracker) isOnline(r *record, now time.Time) bool {
 }
 
 func (t *Tracker) isBehind(r *record) bool {
-	return r.latest.Epoch < r.requiredEpoch && r.latest.Time().Sub(r.requiredAt) > t.policy.PassLifetime
+	return precedesRecovery(r.latest, t.members) || (r.latest.Epoch < r.requiredEpoch && r.latest.Time().Sub(r.requiredAt) > t.policy.PassLifetime)
+}
+
+// precedesRecovery reports whether statement is of a generation that the last recovery of members has ended. Its signer cannot audit.
+func precedesRecovery(statement *attestation.Statement, members *membership.Membership) bool {
+	count := len(members.BaseEpochs)
+	return count > 0 && membership.GetGeneration(statement.Epoch) <= membership.GetGeneration(members.BaseEpochs[count-1])
 }
 
 // findMajorityEpoch returns the newest epoch that most current auditors of r have attested, or 0 if it has none.

@@ -297,7 +297,8 @@ func (t *Tracker) updateSlots(now time.Time) {
 		if now.Before(r.reviewAt) {
 			continue
 		}
-		isAvailable := r.latest != nil && !r.hasEvidence && isWithin(now, r.latest.Time(), computeReplacementAge(&t.policy), &t.policy)
+		isAvailable := r.latest != nil && !r.hasEvidence && !precedesRecovery(r.latest, t.members) &&
+			isWithin(now, r.latest.Time(), computeReplacementAge(&t.policy), &t.policy)
 		hasStaleSlots = hasStaleSlots || isAvailable != r.isAvailable
 		r.isAvailable = isAvailable
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -70,6 +71,10 @@ func (e *auditRun) prepare() {
 
 func (e *auditRun) run(ctx context.Context) {
 	e.prepare()
+	if membership.GetGeneration(e.target.Statement.Epoch) != membership.GetGeneration(e.epoch) {
+		e.err = errOtherGeneration
+		return
+	}
 	if e.assignment == nil {
 		e.askOpenSamples(ctx)
 		return

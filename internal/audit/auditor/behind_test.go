@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -149,7 +150,7 @@ func TestServersOfOneOperatorShareTheLimitOnForwardedSamples(t *testing.T) {
 }
 
 func TestServerAheadOfItsAuditorsMustProveItsEpoch(t *testing.T) {
-	const attestedEpoch = 1 << 40
+	const attestedEpoch = membership.EpochsPerGeneration - 1
 	for provenEpoch, expected := range map[uint64]audit.State{1: audit.Unverified, attestedEpoch: audit.Verified} {
 		t.Run(fmt.Sprint(provenEpoch), func(t *testing.T) {
 			runMesh(t, 4, func(m *testMesh) {

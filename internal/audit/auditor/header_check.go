@@ -8,7 +8,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
 
-var errMinorityHeader = errors.New("it attests a header that is not certified")
+var (
+	errMinorityHeader = errors.New("it attests a header that is not certified")
+	// One of the two manifests may have lost files or retirements, so an honest answer could look like a loss.
+	errOtherGeneration = errors.New("it attests an epoch of another generation")
+)
 
 // findMaxEpoch returns the newest epoch that the target may attest. If that attests one which the ledger lacks,
 // it must send the certificate, as an honest server can.

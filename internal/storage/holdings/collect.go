@@ -22,7 +22,7 @@ type collector struct {
 
 // runCollector deletes orphans and purged objects, and watches the free space.
 func (s *Service) runCollector(ctx context.Context) {
-	s.store.SetOrphanRetention(s.getOrphanRetention())
+	s.store.SetOrphanRetention(s.pins.getRetention)
 	defer s.suspended.close()
 	ready := s.config.Ready
 	for {

@@ -32,9 +32,10 @@ type pinTable struct {
 	deletion sync.RWMutex
 	writes   singleflight.Group
 
-	mutex           sync.Mutex
-	entries         map[string]*pinEntry // By file name.
-	orphanRetention time.Duration
+	mutex   sync.Mutex
+	entries map[string]*pinEntry // By file name.
+	// getOrphanRetention is nil if orphans are not retained.
+	getOrphanRetention func(lastValidEpoch uint64) time.Duration
 }
 
 type pinEntry struct {
@@ -207,23 +208,23 @@ func (s *Store) listPins(epoch uint64) (expired, current []string) {
 	return expired, current
 }
 
-// SetOrphanRetention makes [Store.ExpirePins] keep orphans for retention after their upload,
+// SetOrphanRetention makes [Store.ExpirePins] keep the orphans of a pin for the result of getRetention after their upload,
 // however many epochs pass, so that a slow or interrupted publisher need not send them again.
-func (s *Store) SetOrphanRetention(retention time.Duration) {
+func (s *Store) SetOrphanRetention(getRetention func(lastValidEpoch uint64) time.Duration) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
-	s.pins.orphanRetention = retention
+	s.pins.getOrphanRetention = getRetention
 }
 
 func (t *pinTable) isRetained(entry *pinEntry) bool {
-	return entry.hasOrphans && time.Since(entry.closedAt) < t.orphanRetention
+	return entry.hasOrphans && t.getOrphanRetention != nil && time.Since(entry.closedAt) < t.getOrphanRetention(entry.lastValidEpoch)
 }
 
 // restoreUploadTime dates the pin of an earlier process by the newest of its file and those of its orphans.
 func (s *Store) restoreUploadTime(name string, orphans []content.ID) (isRestored bool) {
 	s.pins.mutex.Lock()
 	entry := s.pins.entries[name]
-	isUndated := entry != nil && entry.isUndated && s.pins.orphanRetention > 0
+	isUndated := entry != nil && entry.isUndated && s.pins.getOrphanRetention != nil
 	s.pins.mutex.Unlock()
 	if !isUndated || len(orphans) == 0 {
 		return false
