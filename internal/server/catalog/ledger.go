@@ -70,7 +70,7 @@ func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	if err := l.checkReady(); err != nil {
 		return gateway.File{}, err
 	}
-	freshEpoch, hasProof := l.Freshness.FindFreshEpoch(ctx)
+	freshEpoch, hasProof := l.findFreshEpoch(ctx)
 	result := l.resolveStored(reference)
 	isPinnedAhead := reference.Kind == gateway.ByPath && reference.Epoch != gateway.LatestEpoch && reference.Epoch > result.epoch
 	if isPinnedAhead { // Its command may not have waited.
@@ -224,7 +224,7 @@ func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bo
 	if err := l.checkReady(); err != nil {
 		return 0, false, err
 	}
-	freshEpoch, hasProof := l.Freshness.FindFreshEpoch(ctx)
+	freshEpoch, hasProof := l.findFreshEpoch(ctx)
 	newer := l.Catchup.NewerEpoch()
 	epoch = l.Ledger.Current().Header.Epoch
 	if newer != nil && (!hasProof || epoch < freshEpoch) {

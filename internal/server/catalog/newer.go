@@ -18,6 +18,9 @@ import (
 // importTimeout is how long a lookup that no proof answers waits for the ledger.
 const importTimeout = 5 * time.Second
 
+// headerTimeout is how long a lookup waits for the header of an epoch that is known to exist.
+const headerTimeout = 1500 * time.Millisecond
+
 // maxSearchedVersionCount bounds the work for a hash at a path that a peer names without an epoch.
 const maxSearchedVersionCount = 64
 
@@ -26,6 +29,18 @@ type resolution struct {
 	file  gateway.File
 	epoch uint64
 	err   error
+}
+
+// findFreshEpoch is [Freshness.FindFreshEpoch]. A ledger on a full disk retries only its next epoch, so
+// a server that knows no header as late as the result asks its peers for one.
+func (l *Ledger) findFreshEpoch(ctx context.Context) (epoch uint64, hasProof bool) {
+	epoch, hasProof = l.Freshness.FindFreshEpoch(ctx)
+	if newer := l.Catchup.NewerEpoch(); epoch > l.Ledger.Current().Header.Epoch && (newer == nil || newer.Epoch < epoch) {
+		ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+		defer cancel()
+		_, _ = l.Catchup.FindNewestEpoch(ctx) // The caller compares the epochs.
+	}
+	return epoch, hasProof
 }
 
 // resolveNewest resolves reference in the newest known epoch, which the ledger may lack. A server

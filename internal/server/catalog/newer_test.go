@@ -49,18 +49,16 @@ func (n *stalledNetwork) Call(ctx context.Context, peer signing.PublicKey, metho
 	return n.Network.Call(ctx, peer, method, request)
 }
 
-// laggingFreshness has a certificate of the epoch of source unless the network is cut off, and then waits until that epoch is known.
+// laggingFreshness has a certificate of the epoch of source unless the network is cut off.
 type laggingFreshness struct {
-	catchup *catchup.Service
 	source  *ledgertest.Ledger
 	network *stalledNetwork
 }
 
-func (f laggingFreshness) FindFreshEpoch(ctx context.Context) (uint64, bool) {
+func (f laggingFreshness) FindFreshEpoch(context.Context) (uint64, bool) {
 	if f.network.isCutOff.Load() {
 		return 0, false
 	}
-	_, _ = f.catchup.FindNewestEpoch(ctx) // The catalog compares the epochs.
 	return f.source.Current().Header.Epoch, true
 }
 
@@ -110,7 +108,7 @@ func startLaggingServer(t *testing.T, emptyEpochCount int) laggingServer {
 	for _, service := range services {
 		<-service.Ready()
 	}
-	server := laggingServer{&Ledger{Ledger: local.Ledger, Catchup: services[0], Freshness: laggingFreshness{services[0], source, network}}, source, network}
+	server := laggingServer{&Ledger{Ledger: local.Ledger, Catchup: services[0], Freshness: laggingFreshness{source, network}}, source, network}
 	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "old/0001", nil)
 
 	publishDirectory("new")
