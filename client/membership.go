@@ -36,6 +36,11 @@ type Membership struct {
 	PolicySettings *PolicySettings
 	// CancelledLastValidEpoch is the last valid epoch up to which publishers have cancelled undecided changes of files.
 	CancelledLastValidEpoch uint64
+	// BaseEpochs lists the last epoch before each recovery.
+	BaseEpochs []uint64
+	// Witnesses are the servers that a sole voter needs a majority of to save. WitnessRevision counts their changes.
+	Witnesses       []ServerID
+	WitnessRevision uint64
 
 	certified *membership.Membership
 }

@@ -25,7 +25,8 @@ func newMembership(members *membership.Membership) *Membership {
 		certified:  members,
 
 		VoterChangeCount: members.VoterChangeCount, FirstCountedEpoch: members.FirstCountedEpoch,
-		CancelledLastValidEpoch: members.CancelledLastValidEpoch,
+		CancelledLastValidEpoch: members.CancelledLastValidEpoch, BaseEpochs: members.BaseEpochs,
+		Witnesses: members.Witnesses, WitnessRevision: members.WitnessRevision,
 	}
 }
 

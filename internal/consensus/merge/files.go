@@ -153,13 +153,13 @@ func (p *planner) planFinalState(path string, prior, final manifest.Entry, kept 
 		if !prior.IsRetired() {
 			p.addDeletion(current)
 		}
-	case isUnchanged && !p.hasPathConflict(path):
+	case isUnchanged && !p.hasPathConflict(p.archive, path):
 		p.addVersion(path, final, kept)
 	case !exists(final):
 		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: path})
 	default:
 		p.planCopy(final)
-		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: path, SavedAs: formatRecoveredPath(final)})
+		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: path, SavedAs: p.findCopyPath(final)})
 	}
 }
 
@@ -167,7 +167,7 @@ func (p *planner) planFinalState(path string, prior, final manifest.Entry, kept 
 func (p *planner) planRetirement(version manifest.Entry, lost, kept history) {
 	targets := history{kept.findShared(version)}
 	if !exists(targets[0]) && lost.countVersions(version.Object, false) == 0 {
-		targets = slices.Concat(kept, p.readHistory(p.archive, formatRecoveredPath(version)))
+		targets = slices.Concat(kept, p.readHistory(p.archive, p.findCopyPath(version)))
 	}
 	for _, target := range targets {
 		retirement := changeset.Operation{Kind: changeset.Retire, Path: target.Path, Prior: changeset.VersionOf(target), Reason: version.Reason}
@@ -182,7 +182,7 @@ func (p *planner) planRetirement(version manifest.Entry, lost, kept history) {
 
 // planCopy saves version under [RecoveredDirectory]. One that was superseded is then deleted, which leaves it readable by hash.
 func (p *planner) planCopy(version manifest.Entry) {
-	path := formatRecoveredPath(version)
+	path := p.findCopyPath(version)
 	copies := p.readHistory(p.archive, path)
 	if saved := copies.find(func(entry manifest.Entry) bool { return entry.Object == version.Object }); !exists(saved) {
 		p.addVersion(path, version, copies)
@@ -207,26 +207,32 @@ func (p *planner) addDeletion(version manifest.Entry) {
 	p.plan.Removals = append(p.plan.Removals, changeset.Operation{Kind: changeset.Delete, Path: version.Path, Prior: changeset.VersionOf(version)})
 }
 
-// hasPathConflict reports whether the archive has a file under path, or a file in place of a directory above it.
-func (p *planner) hasPathConflict(path string) (hasConflict bool) {
-	err := p.archive.ScanLive(path+"/", manifest.Key{}, manifest.NewestEpoch, func(manifest.Entry) bool {
+// hasPathConflict reports whether tree has a file under path, or a file in place of a directory above it.
+func (p *planner) hasPathConflict(tree manifest.Tree, path string) (hasConflict bool) {
+	err := tree.ScanLive(path+"/", manifest.Key{}, manifest.NewestEpoch, func(manifest.Entry) bool {
 		hasConflict = true
 		return false
 	})
 	for end := strings.LastIndexByte(path, '/'); end > 0 && err == nil && !hasConflict; end = strings.LastIndexByte(path[:end], '/') {
 		var latest manifest.Entry
-		latest, _, err = p.archive.Latest(path[:end])
+		latest, _, err = tree.Latest(path[:end])
 		hasConflict = exists(latest) && latest.IsLive()
 	}
 	p.err = cmp.Or(p.err, err)
 	return hasConflict
 }
 
-// formatRecoveredPath returns the path of the copy of version. One that would be too long ends with the hash instead.
-func formatRecoveredPath(version manifest.Entry) string {
-	directory := fmt.Sprintf("%s/epoch-%d/", RecoveredDirectory, version.AddedEpoch)
-	if len(directory)+len(version.Path) > manifest.MaxPathBytes {
-		return directory + version.Object.ID.String()
+// findCopyPath returns the path of the copy of version: under [RecoveredDirectory] or, if a file is in its way, under
+// that name with a number. One that would be too long ends with the hash instead.
+func (p *planner) findCopyPath(version manifest.Entry) string {
+	for root, number := RecoveredDirectory, 2; ; root, number = fmt.Sprintf("%s-%d", RecoveredDirectory, number), number+1 {
+		directory := fmt.Sprintf("%s/epoch-%d/", root, version.AddedEpoch)
+		path := directory + version.Path
+		if len(path) > manifest.MaxPathBytes {
+			path = directory + version.Object.ID.String()
+		}
+		if !p.hasPathConflict(p.archive, path) && !p.hasPathConflict(p.lost, path) {
+			return path
+		}
 	}
-	return directory + version.Path
 }

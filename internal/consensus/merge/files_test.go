@@ -131,6 +131,8 @@ func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
 		{"deletion of a replaced file", "-a", "a=2", "-a=0 a=2", 1},
 		{"file becomes a directory", "-a a/b=1", "", "-a=0 a/b=1", 0},
 		{"file against a directory", "b=1", "b/c=2", "a=0 b/c=2 recovered/epoch-2/b=1", 1},
+		{"file named recovered", "a=1", "a=2 recovered=3", "-a=0 a=2 recovered=3 recovered-2/epoch-2/a=1", 1},
+		{"lost file named recovered", "a=1 recovered=3", "a=2", "-a=0 a=2 recovered=3 recovered-2/epoch-2/a=1", 1},
 		{"directory against a file", "b/c=1", "b=2", "a=0 b=2 recovered/epoch-2/b/c=1", 1},
 	} {
 		for afterEpoch := range uint64(2) { // The last shared epoch may be unknown.

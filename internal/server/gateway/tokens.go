@@ -57,7 +57,9 @@ func (t *Tokens) verify(query *download.ObjectQuery, server signing.PublicKey) c
 		return credential{class: pacing.Audit, isAuditor: t.IsAuditor(signer)}
 	case !t.IsPublisher(signer):
 		return credential{}
-	case isAudit && t.allowAudit(signer):
+	case !isAudit:
+		return credential{isPublisher: true}
+	case t.allowAudit(signer):
 		return credential{class: pacing.Audit, isPublisher: true}
 	default:
 		return credential{class: pacing.Reserved, isPublisher: true}
