@@ -97,7 +97,7 @@ func TestCommandWaitsOnlyBesideReaders(t *testing.T) {
 		}
 		expectWait("without readers", 0, 0)
 		mirror.hasProof()
-		expectWait("after a read", freshness.Lifetime, freshness.MaxWait)
+		expectWait("after a read", freshness.Lifetime-slotDuration, freshness.MaxWait)
 		time.Sleep((demandSlotCount+1)*slotDuration + freshness.MaxWait)
 		expectWait("after the readers have left", 0, 0)
 		for _, voter := range m.servers[:2] {

@@ -16,6 +16,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
+// clockReadingSlack covers the drift between two conversions of one expiry to the monotonic clock.
+const clockReadingSlack = 10 * time.Millisecond
+
 type signRequest struct {
 	Epoch     uint64              `cbor:"1,keyasint"`
 	Statement freshness.Statement `cbor:"2,keyasint"`
@@ -86,7 +89,9 @@ func (s *Signer) useRules(use func(state *ledger.State)) {
 	defer s.mutex.Unlock()
 	state := s.config.Ledger.Current()
 	if state.Header.Epoch > s.rules.GetEpoch() {
-		s.rules.Advance(time.Since(s.startedAt), state.Header.Epoch, state.Header.ChangesVoters())
+		now, _ := s.config.ReadClock()
+		slotRemaining := min(time.UnixMilli(computeSlotExpiry(now)).Sub(now)+clockReadingSlack, freshness.Lifetime)
+		s.rules.Advance(time.Since(s.startedAt), state.Header.Epoch, state.Header.ChangesVoters(), slotRemaining)
 		s.signalChange()
 	}
 	use(state)

@@ -62,9 +62,9 @@ func (s *State) GetEpoch() uint64 { return s.entries[len(s.entries)-1].epoch }
 // Advance records a later verified epoch. It may skip a change of voters: a quorum of the new voters has then
 // verified that change, in order to certify the next epoch.
 //
-// While statements are outstanding, the deadline is a whole lifetime away, so that a collection which
-// began before this epoch still succeeds. Otherwise it is in the past, and commands do not wait.
-func (s *State) Advance(now time.Duration, epoch uint64, changesVoters bool) {
+// While statements are outstanding, the deadline is at least slotRemaining away, so that the collection of the
+// current slot still succeeds. That is at most a lifetime. Otherwise the deadline is in the past, and commands do not wait.
+func (s *State) Advance(now time.Duration, epoch uint64, changesVoters bool, slotRemaining time.Duration) {
 	if changesVoters {
 		// The former voters do not acknowledge. They stopped signing when they locked this change.
 		// Earlier deadlines are void: a new voter has fixed them without knowing their statements.
@@ -72,7 +72,7 @@ func (s *State) Advance(now time.Duration, epoch uint64, changesVoters bool) {
 	}
 	next := entry{epoch, s.horizon}
 	if s.horizon > now {
-		next.deadline = now + freshness.Lifetime
+		next.deadline = max(s.horizon, now+slotRemaining)
 	}
 	s.entries, s.advancedAt = append(s.entries, next), now
 	for index, older := range slices.Backward(s.entries) {

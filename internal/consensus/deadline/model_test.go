@@ -194,7 +194,7 @@ func (w *world) advanceServer(index int, epoch uint64) {
 	}
 	changesVoters := w.chain[epoch].voters != w.chain[epoch-1].voters
 	w.record("server=%d verifies epoch=%d", index, epoch)
-	advanced.rules.Advance(w.now, epoch, changesVoters && w.mutation != ignoresVoterChange)
+	advanced.rules.Advance(w.now, epoch, changesVoters && w.mutation != ignoresVoterChange, freshness.Lifetime-tick*time.Duration(epoch%3))
 	advanced.epoch = epoch
 }
 
