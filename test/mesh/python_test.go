@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,4 +67,20 @@ func TestPythonReadsVerifiedBytesOrRaises(t *testing.T) {
 
 	mesh.require(mesh.Kill(mesh.selectNames(0, 1, 2, 3)...))
 	runPython("-m", "unittest", "test_faults.OutageTest")
+}
+
+func TestPythonAndHTTPReadARecoveredArchive(t *testing.T) {
+	basePython := testprogram.FindInEnvironment(t, "python")
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 1})
+	state := mesh.State()
+	mesh.run("publish", mesh.writeTree(map[string][]byte{"a": []byte("first")}), "--as", "table", "--key", state.PublisherKey)
+	mesh.run("recover", "--config", state.Servers[0].ConfigFile, "--key", state.AdminKey, "--yes")
+	mesh.require(testnet.WaitUntilReady(mesh.newContext(), state.Servers))
+	mesh.installWheel(basePython)("-m", "unittest", "test_generations")
+	for _, baseURL := range mesh.startEndpoints() {
+		for _, route := range []string{"/files/table/a", "/files/absent", "/files/table/", "/files?list-type=2"} {
+			mesh.requireStatus(http.StatusGone, baseURL+"/epochs/5000"+route)
+		}
+	}
+	mesh.waitForPage(state.Servers[0].PublicURL+"/dashboard/changes", "table/a")
 }
