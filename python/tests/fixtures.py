@@ -53,7 +53,9 @@ def publish_fixtures(directory: Path) -> None:
             consolidated=name == "version2",
         )
     run_publisher_command("publish", str(directory), "--as", "data")
-    run_publisher_command("retire", "data/retired.zarr/depth/c/0/0", "--reason", "wrong calibration", "--allow-partial-zarr")
+    run_publisher_command(
+        "retire", "data/retired.zarr/depth/c/0/0", "--reason", "wrong calibration", "--allow-partial-zarr"
+    )
 
 
 if __name__ == "__main__":
