@@ -14,9 +14,8 @@ import (
 // error holds its standard error, and wraps an [exec.ExitError] with its exit code.
 func (n *Network) RunProduct(ctx context.Context, arguments ...string) ([]byte, error) {
 	state := n.State()
-	command := exec.CommandContext(ctx, filepath.Join(state.BinaryDirectory, ProductBinaryName),
-		append([]string{"--archive", state.ArchiveFile}, arguments...)...)
-	command.Env = append(os.Environ(), "MIRRORMESH_CACHE="+filepath.Join(n.directory, "client-cache"))
+	command := exec.CommandContext(ctx, filepath.Join(state.BinaryDirectory, ProductBinaryName), arguments...)
+	command.Env = append(os.Environ(), "MIRRORMESH_ARCHIVE="+state.ArchiveFile, "MIRRORMESH_CACHE="+filepath.Join(n.directory, "client-cache"))
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
