@@ -74,7 +74,7 @@ func TestPythonAndHTTPReadARecoveredArchive(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 1})
 	state := mesh.State()
 	mesh.run("publish", mesh.writeTree(map[string][]byte{"a": []byte("first")}), "--as", "table", "--key", state.PublisherKey)
-	mesh.run("recover", "--config", state.Servers[0].ConfigFile, "--key", state.AdminKey, "--yes")
+	mesh.run("recover", "--config", state.Servers[0].ConfigFile, "--key", state.AdminKey, "--yes", "--output", filepath.Join(t.TempDir(), "recovery.json"))
 	mesh.require(testnet.WaitUntilReady(mesh.newContext(), state.Servers))
 	mesh.installWheel(basePython)("-m", "unittest", "test_generations")
 	for _, baseURL := range mesh.startEndpoints() {
