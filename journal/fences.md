@@ -45,6 +45,9 @@ The set-up differs from that of the earlier experiments, so compare within a row
 | 100 ms | 9.0 | 9.2 | 9.1 | 12.2 |
 | 1 ms, about 50 epochs a second | 10.1 | 10.2 | 10.2 | 74.5 |
 
+A tester, also a model, found that one unchanged `publish` a second starved the commit of 100,000 staged files in its directory: each new base epoch was overtaken while a server read the stage.
+Since a commit is judged without reading its stage, and no fence applies to a batch, that update took 24, 25 and 31 s beside pauses of 2, 1 and 0.5 s, one run each.
+
 ## What remains
 
 - The last cell: commands that fence the same paths without a pause delay a large publication until one gap is long enough. A base epoch in the future would end that, and also let an abandoned change pass a fence.
