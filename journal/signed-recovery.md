@@ -42,6 +42,9 @@ The model has no Byzantine servers, no rounds and no admin rotation.
 ## What failed on the way
 
 - A recovery from format 2 raised the format without the admin revision, so the check of descent for earlier formats refused the recovery itself. A test of a restored backup found it.
+- An operator's signature stops no voter. A model that tested the design ran `recover` with two operators' keys on a running archive: the other three voters confirmed
+  14 saves around it, which then needed a merge. A server now polls again before it signs, and refuses such a signature for a voter that answers.
+  That poll also fetches the base, which a voter behind its anchor lacked.
 
 ## Left open
 

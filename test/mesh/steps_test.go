@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -106,11 +107,14 @@ func (m *testMesh) requireOneRootPerEpoch() {
 	comparisonCount := 0
 	for epoch := uint64(1); epoch <= newestEpoch; epoch++ {
 		var expected testnet.EpochReport
+		isSkipped := false
 		for _, server := range servers {
 			actual, err := server.FetchEpoch(ctx, epoch)
 			switch {
+			case err != nil && strings.Contains(err.Error(), "a recovery has skipped"):
+				isSkipped = true
 			case err != nil: // A server that caught up by a diff lacks the epochs that it skipped.
-			case actual.SignerCount < membership.QuorumSize(actual.VoterCount):
+			case actual.SignerCount < membership.QuorumSize(actual.VoterCount) && !membership.StartsGeneration(epoch):
 				m.t.Fatalf("%s reports %+v, which has no quorum", server.Name, actual)
 			case expected.Epoch == 0:
 				expected = actual
@@ -120,9 +124,8 @@ func (m *testMesh) requireOneRootPerEpoch() {
 				comparisonCount++
 			}
 		}
-		// A recovery skips the rest of a generation. The first epoch of the next one has no commits.
-		if generation := membership.GetGeneration(epoch); expected.Epoch == 0 && generation < membership.GetGeneration(newestEpoch) {
-			epoch = (generation + 1) * membership.EpochsPerGeneration
+		if isSkipped {
+			epoch = (membership.GetGeneration(epoch)+1)*membership.EpochsPerGeneration - 1
 		}
 	}
 	if comparisonCount < len(servers)-1 {

@@ -67,7 +67,7 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 		results = append(results, newResult("lost changes", Failed, "%q has changes that the archive lacks. Run `mirrormesh recover merge`.", status.AbandonedLedgers))
 	}
 	for _, conflict := range status.HistoryConflicts {
-		results = append(results, newResult("history", Warning, "%s Tell the admins, who can end that with `mirrormesh recover`.", conflict))
+		results = append(results, newResult("history", Warning, "%s If that is the archive's, run `mirrormesh recover accept` with a new archive file from the admins. Otherwise tell them.", conflict))
 	}
 	if len(status.AdoptDirectories) > 0 || status.LastAdoption.Error != "" {
 		results = append(results, checkAdoption(status))

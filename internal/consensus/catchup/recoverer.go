@@ -59,7 +59,7 @@ func (r Recoverer) Draft(ctx context.Context, request DraftRequest) (result Reco
 	var state *ledger.State
 	for passCount := 0; passCount < maxDraftPassCount && state != s.ledger.Current(); passCount++ {
 		state = s.ledger.Current()
-		result.Warnings = r.pollServers(ctx, state, known)
+		result.Warnings, _ = r.pollServers(ctx, state, known)
 	}
 	if state = s.ledger.Current(); state.Header.Epoch == 0 || ctx.Err() != nil {
 		return result, cmp.Or(ctx.Err(), errors.New("neither this server nor a reachable one has an epoch; restore a backup of the data directory first"))
@@ -112,8 +112,8 @@ func findActiveServer(members *membership.Membership, reference string) (signing
 }
 
 // pollServers asks every active server of state, imports what descends from the ledger, and adds the records of other
-// histories to known. It returns a warning for each server that is unreachable or has another history.
-func (r Recoverer) pollServers(ctx context.Context, state *ledger.State, known trustfile.KnownRecords) (warnings []string) {
+// histories to known. It returns a warning for each server that is unreachable or has another history, and the keys of those that answer.
+func (r Recoverer) pollServers(ctx context.Context, state *ledger.State, known trustfile.KnownRecords) (warnings []string, reachable []signing.PublicKey) {
 	s := r.service
 	s.introduceAnchorPeers()
 	servers := slices.DeleteFunc(slices.Clone(state.Members.Servers), func(server membership.Server) bool {
@@ -137,11 +137,14 @@ func (r Recoverer) pollServers(ctx context.Context, state *ledger.State, known t
 		name := fmt.Sprintf("Server %q of operator %q", server.Name, state.Members.Operators[server.OperatorIndex].Name)
 		if answers[index] == nil {
 			warnings = append(warnings, name+" is unreachable. Any later epoch that it has is lost until it is merged.")
-		} else if warning := r.mergeServer(ctx, server.Key, *answers[index], known); warning != "" {
+			continue
+		}
+		reachable = append(reachable, server.Key)
+		if warning := r.mergeServer(ctx, server.Key, *answers[index], known); warning != "" {
 			warnings = append(warnings, name+" "+warning)
 		}
 	}
-	return warnings
+	return warnings, reachable
 }
 
 // mergeServer returns the empty string if the ledger has, or has imported, the newest header of peer.
@@ -172,6 +175,8 @@ func (r Recoverer) Sign(ctx context.Context, file trustfile.RecoveryFile) (Recov
 	if actual := file.Genesis.ArchiveID(); actual != s.ledger.ArchiveID() {
 		return RecoveryResult{}, fmt.Errorf("the recovery is for archive %s, expected %s", actual, s.ledger.ArchiveID())
 	}
+	// The ledger may lack the base, or a server may have an epoch after it by now.
+	_, reachable := r.pollServers(ctx, s.ledger.Current(), trustfile.KnownRecords{})
 	state := s.ledger.Current()
 	if hash, err := state.History.FindHeaderHash(first.Epoch); err == nil && hash == first.Hash() {
 		return RecoveryResult{File: file, IsStarted: true}, r.acceptFirstHeader(state)
@@ -180,7 +185,11 @@ func (r Recoverer) Sign(ctx context.Context, file trustfile.RecoveryFile) (Recov
 		return RecoveryResult{}, errors.New("the admins must sign first, since a server that has signed votes no more until the recovery starts")
 	}
 	own := s.buildPosition(state)
-	if err := checkSignable(state, own, file); err != nil {
+	if own.IsVoter && own.Header == state.Header && certificate.HasAncestry(own.Header) {
+		file.AddAuthority(membership.NewRecoveryAuthority(state.Members))
+	}
+	file.Sign(r.key) // No result has the signature before the anchor is synced.
+	if err := cmp.Or(checkSignable(state, own, file), checkReachableVoters(file, reachable)); err != nil {
 		return RecoveryResult{}, err
 	}
 	nextGenerationEpoch := (membership.GetGeneration(own.Header.Epoch) + 1) * membership.EpochsPerGeneration
@@ -192,10 +201,6 @@ func (r Recoverer) Sign(ctx context.Context, file trustfile.RecoveryFile) (Recov
 	if err := checkSignable(state, own, file); err != nil {
 		return RecoveryResult{}, err
 	}
-	if own.IsVoter && own.Header == state.Header && certificate.HasAncestry(own.Header) {
-		file.AddAuthority(membership.NewRecoveryAuthority(state.Members))
-	}
-	file.Sign(r.key)
 	s.logger.Warn("the operator has signed a recovery, so this server votes no more in its generation", "first_epoch", first.Epoch, "epoch", state.Header.Epoch)
 	if file.CheckSignatures() != nil || state.HeaderHash != first.ParentHash {
 		return RecoveryResult{File: file}, nil
@@ -214,6 +219,26 @@ func checkSignable(state *ledger.State, own certificate.Position, file trustfile
 	if state.Header.Epoch > base.Epoch && (isUnknown || hash == record.BaseHash) {
 		return fmt.Errorf("the recovery continues from epoch=%d, and would lose this server's epoch=%d; draft it again on this server, "+
 			"or run `mirrormesh recover accept` if it has started", base.Epoch, state.Header.Epoch)
+	}
+	return nil
+}
+
+// checkReachableVoters refuses a complete recovery that needs an operator's signature in place of a reachable voter.
+// Only its own signature stops a voter, so those voters could go on confirming saves that the recovery loses.
+func checkReachableVoters(file trustfile.RecoveryFile, reachable []signing.PublicKey) error {
+	signers := map[signing.PublicKey]bool{}
+	for _, endorsement := range file.First.Recovery.Endorsements {
+		signers[endorsement.Signer] = true
+	}
+	var names []string
+	for _, operator := range file.BaseMembers.Operators {
+		if signers[operator.Key] && !signers[operator.Voter] && slices.Contains(reachable, operator.Voter) {
+			names = append(names, operator.Name)
+			delete(signers, operator.Key)
+		}
+	}
+	if file.CheckSignatures() == nil && membership.NewRecoveryAuthority(file.BaseMembers).CheckSigners(signers) != nil {
+		return fmt.Errorf("an operator's key signs only for a voter that is gone, and those of operators %q are running; run `mirrormesh recover sign` beside them", names)
 	}
 	return nil
 }
@@ -252,6 +277,9 @@ func (r Recoverer) Accept(request AcceptRequest) (reason string, err error) {
 	case change.target == nil:
 		if err := s.halts.check(state.Header.Epoch); err != nil {
 			return "", err
+		}
+		if conflicts := s.DescribeConflicts(); len(conflicts) > 0 && request.Chain == nil {
+			return "", fmt.Errorf("nobody that this server trusts has signed a recovery; to follow another history, name an archive file from its admins. %s", conflicts[0])
 		}
 		return "", r.acceptFirstHeader(state)
 	case request.ExpectedReason == "":

@@ -73,7 +73,7 @@ func TestRecoveryStartsWithTheLastSignatureOfAQuorum(t *testing.T) {
 	changeMembers(lost, addressChange)
 	voters := []server{joinServer(t, mesh, 0, source, nil), joinServer(t, mesh, 1, source.Fork(), nil), joinServer(t, mesh, 2, source.Fork(), nil)}
 	file, _ := voters[0].draftRecovery(t, DraftRequest{})
-	if _, err := joinServer(t, mesh, 3, lost, nil).newRecoverer().Sign(t.Context(), file); err == nil || !strings.Contains(err.Error(), "would lose") {
+	if _, err := joinServer(t, newMesh(t), 3, lost, nil).newRecoverer().Sign(t.Context(), file); err == nil || !strings.Contains(err.Error(), "would lose") {
 		t.Errorf("Sign = %v on a server with a later epoch, expected a refusal", err)
 	}
 	for index, voter := range voters {
@@ -84,6 +84,45 @@ func TestRecoveryStartsWithTheLastSignatureOfAQuorum(t *testing.T) {
 	}
 	if err := errors.Join(voters[0].fetchFromPeer(t, voters[2]), voters[0].CheckHalted()); err != nil {
 		t.Errorf("err=%v, expected a signer to import the recovery and resume", err)
+	}
+}
+
+func TestOperatorsKeySignsOnlyForAVoterThatIsGone(t *testing.T) {
+	t.Parallel()
+	source, mesh := ledgertest.Open(t, archive), newMesh(t)
+	source.Advance()
+	voter, running := joinServer(t, mesh, 0, source, nil), joinServer(t, mesh, 1, source.Fork(), nil)
+	file, _ := voter.draftRecovery(t, DraftRequest{})
+	file.Sign(archive.OperatorKeys[1])
+	file.Sign(archive.OperatorKeys[2])
+	if _, err := voter.newRecoverer().Sign(t.Context(), file); err == nil || !strings.Contains(err.Error(), "operator-1") || voter.CheckHalted() != nil {
+		t.Fatalf("Sign = %v and CheckHalted = %v, expected a refusal that names the running voter's operator", err, voter.CheckHalted())
+	}
+	mesh.Leave(running.self)
+	if result, err := voter.newRecoverer().Sign(t.Context(), file); err != nil || !result.IsStarted {
+		t.Errorf("Sign = %v with isStarted=%t once the voter is gone, expected a start", err, result.IsStarted)
+	}
+}
+
+func TestSignerFetchesTheBaseAndAnyLaterEpochFirst(t *testing.T) {
+	t.Parallel()
+	for _, hasLaterEpoch := range []bool{false, true} {
+		source, mesh := ledgertest.Open(t, archive), newMesh(t)
+		source.Advance()
+		signer := joinServer(t, mesh, 1, source.Fork(), nil)
+		source.Advance()
+		lost := source.Fork()
+		advanceEpochs(lost, 3)
+		signer.moveAnchor(t, lost)
+		file, _ := joinMirror(t, mesh, 0, source).draftRecovery(t, DraftRequest{})
+		file.Sign(archive.OperatorKeys[2])
+		file.Sign(archive.OperatorKeys[3])
+		if hasLaterEpoch {
+			source.Advance()
+		}
+		if result, err := signer.newRecoverer().Sign(t.Context(), file); (err != nil) != hasLaterEpoch || result.IsStarted == hasLaterEpoch {
+			t.Errorf("hasLaterEpoch=%t: Sign = %v with isStarted=%t", hasLaterEpoch, err, result.IsStarted)
+		}
 	}
 }
 
