@@ -25,8 +25,8 @@ const (
 	// maxSparseReadDelay bounds the fetch for one sparse read. It outlasts one silent voter.
 	maxSparseReadDelay = 1500 * time.Millisecond
 	// Reads of the server's own answers are sparse up to sparseBurstCount at once, and then sparseReadCount
-	// in an audit interval. That is over four times the plain reads of its auditors, which look like any other.
-	sparseBurstCount, sparseReadCount = 5, 8
+	// in an audit interval. Its auditors make about 2 such reads, which look like any other, and more while its claim changes.
+	sparseBurstCount, sparseReadCount = 8, 20
 )
 
 // heldProof is a proof with its period of validity on this server.

@@ -62,7 +62,7 @@ func TestSustainedReadsOfOwnAnswersStartRenewals(t *testing.T) {
 			} else if time.Since(startedAt) > 0 {
 				delayedCount++
 			}
-			time.Sleep(500 * time.Millisecond)
+			time.Sleep(100 * time.Millisecond)
 		}
 		if delayedCount > 2*sparseBurstCount {
 			t.Errorf("delayedCount=%d of 100 reads, expected at most %d", delayedCount, 2*sparseBurstCount)
