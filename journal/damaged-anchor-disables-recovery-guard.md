@@ -8,4 +8,4 @@
 
 **Test,** seen to fail: `TestDamagedAnchorCountsAsARecovery`. The script passes unchanged, with and without `--control` (one run each).
 
-**Cost.** A damaged anchor beside a current ledger has the effects of a deleted one on [lost histories](../docs/design/recovery.md#restoring-the-only-backup).
+**Cost.** A damaged anchor beside a current ledger has the effects of a deleted one on lost histories (since replaced by [signed recoveries](signed-recovery.md)).
