@@ -52,7 +52,6 @@ func (m *testMesh) waitUntilHalted(server testnet.Server, expectedText string) {
 
 func TestServersThatMissedARecoveryReturnToTheArchiveAndUndoNoSave(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4, ServerCount: 5})
-	mesh.hasFormerCheats = true // On the lost history, a server takes the challenges for other files as invalid.
 	voters := mesh.State().Select(func(server testnet.Server) bool { return server.Voter })
 	restored, returning := voters[:3], voters[3]
 	mirror := mesh.State().Select(func(server testnet.Server) bool { return !server.Voter })[0]
