@@ -1,7 +1,7 @@
 # Confirming the newest epoch
 
 Testers, who are models, showed that a cut-off server could make `publish` succeed without effect, `ls` report a saved directory as absent, and
-`get -r --delete` empty a correct copy. Only the lookup of one missing file asked the voters. [The design](../docs/design/misses.md#confirmation) has the rules.
+`get -r --delete` empty a correct copy. Only the lookup of one missing file asked the voters. The design (since replaced by [freshness certificates](freshness-certificates.md)) has the rules.
 
 ## What a server's confirmation means
 

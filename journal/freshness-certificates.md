@@ -10,7 +10,7 @@ The author of this entry and of the tests is a model.
 ## What the model found
 
 `internal/consensus/deadline` is explored with the product's own state machine: 1 to 7 voters, liars, clock errors, lost disks, hidden certificates and changes of voters.
-The first version passed 2 million schedules after one fix, and the test runs 10,000 of the final one. Each of 12 mutations is refuted.
+The first version passed 2 million schedules after one fix, the final one 300,000, and the test runs 10,000. Each of 12 mutations is refuted.
 
 | Guess | Result |
 |---|---|
@@ -27,7 +27,7 @@ The first version passed 2 million schedules after one fix, and the test runs 10
 | Subscriptions | One request in each slot, which every hop merges | No state to expire, and the rate is the same in a failure |
 | Deadlines in voter time | On the monotonic clock | A step of the wall clock would shorten a wait |
 | A nonce in the next statement | Separate statements without an expiry | They need no clock anywhere, so a server with a wrong clock uses them too |
-| 2f + 1 shares replace the commits | Only a quorum of shares does | With 2, 3 or 6 voters, fewer keys could otherwise forge a header than today |
+| 2f + 1 shares replace the commits | Only a quorum of shares does | Unless there are exactly 3f + 1 voters, fewer keys could otherwise forge a header than before |
 | A deadline 3 s after the epoch | The expiry of the current slot | Saves beside readers fell from a median of 5.44 to 4.69 s, in one run each |
 
 ## Audits were readers

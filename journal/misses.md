@@ -6,7 +6,7 @@
 |---|---|
 | One poll of the nearest third, ignoring proposals for other paths | Not enough. From Asia and Oceania a third of the voters is 160 to 180 ms away, and a hit takes 21 ms. No scheme that asks after the request can be faster |
 | A poll stays valid for a time, which the publisher waits out | Not built. Every publish pays, older publishers do not wait, and a file would be visible on one server and absent on another |
-| Voters delay the commit that would contradict their answer | Chosen: [misses.md](../docs/design/misses.md). It needs no new format, overlaps the prepare phase, and costs nothing without misses |
+| Voters delay the commit that would contradict their answer | Chosen: misses.md (since replaced by [freshness certificates](freshness-certificates.md)). It needs no new format, overlaps the prepare phase, and costs nothing without misses |
 
 A grant lists the last 8 epochs too. Otherwise a server would have to fetch each new epoch before it could use the lease, which takes about as long as the lease lasts.
 The client still asks three operators, so that one liar cannot hide a file. A lookup under `/v1/` at an isolated server now gets 503, as a plain read already did.

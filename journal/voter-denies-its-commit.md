@@ -2,7 +2,7 @@
 
 **Found by** the model that listed the admitted limits (J12). `TestKnownIssueVoterDeniesItsCommit` shows it.
 
-**Cause.** A [confirmation](../docs/design/misses.md#confirmation) needs f + 1 voters that deny a later commit. The certificate's only signer among them may be the liar.
+**Cause.** A confirmation (since replaced by [freshness certificates](freshness-certificates.md)) needs f + 1 voters that deny a later commit. The certificate's only signer among them may be the liar.
 
 **Attempt.** The consensus fixer, a model, required 2f + 1 denials, which always include an honest signer. Leases were not changed. One run each:
 
