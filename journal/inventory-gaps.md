@@ -16,8 +16,12 @@ a held epoch during the recovery of the state file, and retries of refused parti
 **What is exact.** Which shards are complete, always. Any 256 missing files. Any number of missing files that fill a range of epochs in their shard: a full
 or returning server, a lost batch, a restored disk (`TestInventoryCoversExactlyTheStoredObjectsAroundLostEpochs`).
 
-**What is not.** More than 256 losses that share their epochs with stored files, as after the loss of half a directory. The shards with the most losses then
-get no credit for those epochs until they are repaired (`TestKnownIssueScatteredLossesHideIntactCopies`). The count is too low and never too high.
+**Scattered losses.** Gaps alone failed for over 256 losses that share their epochs with stored files (`TestScatteredLossesHideIntactCopies`). The server knows both sets, so it
+attests ranges of IDs that hold stored files and no missing one. A client can test those without an index. Each has two prefixes of 40 bits: at 32 bits,
+0.05% of 2 million files would share a prefix with another. A trie would take about 3 bits a file, but decoding it would multiply a cheat's bytes in every node's memory.
+
+**What is not exact.** No bounded message holds every subset of an unbounded set. The limit is 6,144 ranges, 60 KiB, which holds the random loss of any share of the 23,000 files
+of one server among 600 (`TestInventoryCoversExactlyTheStoredObjectsAfterRandomLosses`). Past it the count is too low, and never too high.
 Past 256 runs, adjacent incomplete shards share one range.
 
 **Kept on purpose.** Up to 16 files that are newer than every stored one are still listed by ID. The status counts by shard, so a holder with a gap counts

@@ -149,6 +149,7 @@ export const attestation = structure({
     missing: optional(list(hash)),
     incomplete: optional(nonEmptyShardSet),
     gaps: optional(list(tuple({ firstShard: uint32, firstEpoch: uint64, lastEpoch: uint64 }))),
+    retained: optional(bytes()),
   }),
   verdicts: optional(list(verdict)),
   repairs: optional(list(repair)),

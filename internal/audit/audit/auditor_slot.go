@@ -116,7 +116,7 @@ func (r *record) countVerdicts(buffer []*auditorSlot, now time.Time, policy *mem
 
 // computeAudited returns the part of the latest inventory that a majority has sampled. laggingCount auditors
 // cannot sample newer epochs. If the others are no majority, an epoch counts once all of them have sampled it.
-func (r *record) computeAudited(votes *tally, laggingCount int) attestation.Inventory {
+func (r *record) computeAudited(votes *tally, laggingCount, shardBits int) attestation.Inventory {
 	sampled := make([]*auditorSlot, 0, maxSlotCount)
 	for _, s := range votes.passes {
 		if found := r.claims.find(s.digest); found != nil {
@@ -136,11 +136,11 @@ func (r *record) computeAudited(votes *tally, laggingCount int) attestation.Inve
 	epochQuorum := min(majority, max(1, r.countCurrentSlots()-laggingCount))
 	epoch := min(sampled[epochQuorum-1].sampledEpoch, r.latest.Inventory.Epoch)
 	slices.SortFunc(sampled, func(a, b *auditorSlot) int { return cmp.Compare(b.sampled.order, a.sampled.order) })
-	audited := r.intersectClaims(sampled[:majority])
+	audited := r.intersectClaims(sampled[:majority], shardBits)
 	audited.Epoch = epoch
 	if majority < fullMajority {
 		// A handover keeps a server verified with fewer votes, but makes no new claim count.
-		return audited.Intersect(&r.status.Audited)
+		return audited.Intersect(&r.status.Audited, shardBits)
 	}
 	return audited
 }
@@ -153,7 +153,7 @@ type intersection struct {
 
 // intersectClaims returns what the latest claim and those that the slots sampled all cover. The
 // slots are in descending order of claim. Most reviews find the claims of the previous one.
-func (r *record) intersectClaims(slots []*auditorSlot) attestation.Inventory {
+func (r *record) intersectClaims(slots []*auditorSlot, shardBits int) attestation.Inventory {
 	claims := append(make([]*claim, 0, maxSlotCount+1), r.claims[len(r.claims)-1])
 	for _, s := range slots {
 		claims = append(claims, s.sampled)
@@ -162,7 +162,7 @@ func (r *record) intersectClaims(slots []*auditorSlot) attestation.Inventory {
 	if !slices.Equal(claims, r.intersection.claims) {
 		r.intersection = intersection{slices.Clone(claims), claims[0].inventory}
 		for _, older := range claims[1:] {
-			r.intersection.inventory = r.intersection.inventory.Intersect(&older.inventory)
+			r.intersection.inventory = r.intersection.inventory.Intersect(&older.inventory, shardBits)
 		}
 	}
 	return r.intersection.inventory

@@ -47,7 +47,7 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 		}
 	}
 	if status.State == Verified {
-		status.Audited = r.computeAudited(&votes, t.countLaggingPasses(votes.passes))
+		status.Audited = r.computeAudited(&votes, t.countLaggingPasses(votes.passes), t.policy.ShardBits)
 		// A valid attestation may name shards past the policy's, which pass every audit since they have no files.
 		status.Audited.Shards = t.allShards.Intersect(status.Audited.Shards)
 	}

@@ -137,9 +137,9 @@ func TestClaimCountsAsFarAsMostAuditorsSampledIt(t *testing.T) {
 	f.checkAudited(first)
 	second := attestation.Inventory{Epoch: 7, Shards: attestation.NewShardSet(1, 2), Missing: []content.ID{{9}}}
 	f.attest(0, func(s *attestation.Statement) { s.Inventory = second })
-	f.checkAudited(first.Intersect(&second))
+	f.checkAudited(first.Intersect(&second, f.policy.ShardBits))
 	f.report(attestation.OutcomePass, auditors[:3]...)
-	f.checkAudited(first.Intersect(&second))
+	f.checkAudited(first.Intersect(&second, f.policy.ShardBits))
 	f.report(attestation.OutcomePass, auditors[3])
 	f.checkAudited(second)
 	// A minority that names an old epoch or an unknown claim holds nothing back.

@@ -211,7 +211,7 @@ func (s *Service) findHold(d *auditAssignment, target *audit.Target, now time.Ti
 // brings the next audit forward if it claims more.
 func (s *Service) observeClaim(d *auditAssignment, target *audit.Target, now time.Time) {
 	inventory := &target.Statement.Inventory
-	d.baseline = d.baseline.Intersect(inventory)
+	d.baseline = d.baseline.Intersect(inventory, s.config.Policy.ShardBits)
 	if len(d.baseline.Missing) > maxOpenCount {
 		d.baseline = attestation.Inventory{}
 		d.requireRecovery(&s.config.Policy, now)

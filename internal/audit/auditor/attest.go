@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // changeBurst is the number of attestations that may follow changes in quick succession.
@@ -227,6 +228,9 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 		statement.Duplicate = &attestation.Duplicate{Incarnation: a.duplicate.Incarnation, Sequence: a.duplicate.Sequence, FirstSequence: a.firstSequence}
 	} else {
 		a.duplicate = nil
+	}
+	if len(statement.Inventory.Retained) > 0 && len(signing.Encode(statement)) > attestation.MaxPayloadBytes { // It has hundreds of verdicts too.
+		statement.Inventory.Retained = nil
 	}
 	verified, err := attestation.Sign(s.config.Key, s.config.ArchiveID, statement)
 	if err != nil {

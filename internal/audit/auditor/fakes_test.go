@@ -142,11 +142,12 @@ func (l *fakeLedger) SampleObject(random *rand.Rand, shards []uint32, afterEpoch
 
 // fakeHoldings is a disk that retracts a file when it finds it absent, unless isSilent.
 type fakeHoldings struct {
-	ledger *fakeLedger
-	mutex  sync.Mutex
-	files  map[content.ID]testFile
-	shards attestation.ShardSet
-	gaps   map[uint32]attestation.EpochRange
+	ledger   *fakeLedger
+	mutex    sync.Mutex
+	files    map[content.ID]testFile
+	shards   attestation.ShardSet
+	gaps     map[uint32]attestation.EpochRange
+	retained attestation.IDRanges
 	// missing is the retracted files. A scrub retracts every absent one, unless skipsScrub.
 	missing                                   []content.ID
 	isSilent, skipsScrub, corrupts, isPrivate bool
@@ -184,6 +185,7 @@ func (h *fakeHoldings) Inventory() attestation.Inventory {
 	defer h.mutex.Unlock()
 	inventory := attestation.Inventory{Epoch: h.ledger.Current().Header.Epoch, Shards: h.shards, Missing: h.missing}
 	inventory.SetGaps(h.gaps)
+	inventory.Retained = h.retained
 	return inventory
 }
 

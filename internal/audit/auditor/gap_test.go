@@ -107,3 +107,30 @@ func TestRestartKeepsTheDurationOfAnUnverifiedServer(t *testing.T) {
 		}
 	})
 }
+
+// The server retains half of the IDs of its gap, and stores the files among them or does not.
+func TestRetainedFilesAreSampledAndCredited(t *testing.T) {
+	for name, isStored := range map[string]bool{"stored": true, "absent": false} {
+		t.Run(name, func(t *testing.T) {
+			runMesh(t, 4, func(m *testMesh) {
+				files, _ := m.publishAroundGap()
+				retained := attestation.EncodeIDRanges([]attestation.IDRange{attestation.GetShardRange(0, 1)})
+				m.servers[0].holdings.edit(func(h *fakeHoldings) {
+					h.retained = retained
+					for _, file := range files {
+						if isStored && retained.Contains(file.object.ID) {
+							h.files[file.object.ID] = file
+						}
+					}
+				})
+				time.Sleep(2 * time.Minute)
+				m.keepState(2*time.Minute, map[bool]audit.State{true: audit.Verified, false: audit.Unverified}[isStored], 0)
+				for _, file := range files {
+					if actual := m.isHolder(1, 0, file); actual != (isStored && retained.Contains(file.object.ID)) {
+						m.t.Errorf("isHolder=%t for id=%s", actual, file.object.ID)
+					}
+				}
+			})
+		})
+	}
+}

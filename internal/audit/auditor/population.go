@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -47,6 +48,14 @@ func (f fileSelector) listShards(set attestation.ShardSet, afterEpoch uint64) []
 	return shards
 }
 
+// findEmptyGap returns the gap of shard, or the zero value if inventory retains files in it, which must be sampled too.
+func (f fileSelector) findEmptyGap(inventory *attestation.Inventory, shard uint32) attestation.EpochRange {
+	if inventory.Retained.Overlaps(attestation.GetShardRange(shard, f.config.Policy.ShardBits)) {
+		return attestation.EpochRange{}
+	}
+	return inventory.FindGap(shard)
+}
+
 // selectCovered returns the files of shards that inventory covers, Missing aside.
 func (f fileSelector) selectCovered(inventory *attestation.Inventory, shards attestation.ShardSet) population {
 	return f.selectAdded(inventory, shards, 0)
@@ -62,7 +71,7 @@ func (f fileSelector) selectAdded(inventory *attestation.Inventory, shards attes
 		if gap := inventory.FindGap(shard); gap.Last < epochs.First || gap.First > epochs.Last {
 			p.shards = append(p.shards, shard)
 		} else {
-			p.addParts(shard, epochs, gap)
+			p.addParts(shard, epochs, f.findEmptyGap(inventory, shard))
 		}
 	}
 	return p
@@ -75,7 +84,11 @@ func (f fileSelector) selectGrowth(inventory, baseline *attestation.Inventory) p
 	for _, shard := range f.listShards(baseline.Incomplete.Intersect(shards), 0) {
 		filled := baseline.FindGap(shard)
 		filled.Last = min(filled.Last, baseline.Epoch, inventory.Epoch, f.config.Ledger.ShardSummary(shard).LastAddedEpoch)
-		p.addParts(shard, filled, inventory.FindGap(shard))
+		if bytes.Equal(inventory.Retained, baseline.Retained) {
+			p.addParts(shard, filled, inventory.FindGap(shard))
+		} else {
+			p.addParts(shard, filled, f.findEmptyGap(inventory, shard))
+		}
 	}
 	return p
 }
@@ -88,12 +101,14 @@ func (f fileSelector) isRetraction(last, next *attestation.Inventory) bool {
 	}
 	for shard := range next.Incomplete.Intersect(last.Shards).All() {
 		gap, lastGap := next.FindGap(shard), last.FindGap(shard)
-		if gap.First > last.Epoch || lastGap.Extend(gap) == lastGap {
+		mayHaveRetainedMore := last.Retained.Overlaps(attestation.GetShardRange(shard, shardBits)) && !bytes.Equal(last.Retained, next.Retained)
+		if gap.First > last.Epoch || (lastGap.Extend(gap) == lastGap && !mayHaveRetainedMore) {
 			continue
 		}
 		isWithdrawn := false
 		err := f.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
-			isWithdrawn = record.IsLive() && gap.Contains(record.AddedEpoch) && last.Covers(record.Object.ID, record.AddedEpoch, shardBits)
+			isWithdrawn = record.IsLive() && gap.Contains(record.AddedEpoch) && !next.Retained.Contains(record.Object.ID) &&
+				last.Covers(record.Object.ID, record.AddedEpoch, shardBits)
 			return !isWithdrawn
 		})
 		if isWithdrawn || err != nil {

@@ -34,7 +34,7 @@ func (e *auditRun) drawObject(p population, byByte bool) (content.Object, bool, 
 			shards, epochs = []uint32{part.shard}, part.epochs
 		}
 		record, found, err := e.service.config.Ledger.SampleObject(e.random, shards, epochs.First-1, epochs.Last, byByte)
-		if err != nil || (found && !e.inventory.IsMissing(record.Object.ID)) || (!found && len(p.shards) > 0) {
+		if err != nil || (found && e.inventory.Covers(record.Object.ID, record.AddedEpoch, e.service.config.Policy.ShardBits)) || (!found && len(p.shards) > 0) {
 			return record.Object, found, err
 		}
 	}

@@ -143,7 +143,7 @@ func TestShardSetAcceptsOnlyItsCanonicalForm(t *testing.T) {
 func TestIntersectionCoversWhatBothInventoriesCover(t *testing.T) {
 	a := Inventory{Epoch: 5, Shards: NewShardSet(0, 1), Missing: []content.ID{{0x40, 1}}}
 	b := Inventory{Epoch: 7, Shards: NewShardSet(1, 2), Missing: []content.ID{{0x40, 2}}}
-	both := a.Intersect(&b)
+	both := a.Intersect(&b, 2)
 	for _, id := range []content.ID{{0x00}, {0x40}, {0x40, 1}, {0x40, 2}, {0x80}} {
 		for _, epoch := range []uint64{5, 6} {
 			if actual, expected := both.Covers(id, epoch, 2), id == (content.ID{0x40}) && epoch == 5; actual != expected {

@@ -1,6 +1,7 @@
 package attestation
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -36,7 +37,7 @@ func TestGapsCoverNoLessAndLeaveCompleteShardsAlone(t *testing.T) {
 		if err != nil || decoded.validate() != nil || !decoded.HasSameClaim(&a) || (a.Digest() == b.Digest()) != a.HasSameClaim(&b) {
 			t.Fatalf("err=%v validation=%v for %+v", err, decoded.validate(), a)
 		}
-		both := a.Intersect(&b)
+		both := a.Intersect(&b, gapShardBits)
 		for shard := range uint32(1 << gapShardBits) {
 			actual, expected := a.FindGap(shard), gaps[shard]
 			if actual.Extend(expected) != actual || (actual != expected && (expected.IsZero() || len(gaps) <= MaxGapRunCount)) {
@@ -55,11 +56,13 @@ func TestGapsCoverNoLessAndLeaveCompleteShardsAlone(t *testing.T) {
 func TestInvalidGapsAreRefused(t *testing.T) {
 	first := GapRun{FirstShard: 1, FirstEpoch: 1, LastEpoch: 1}
 	for name, inventory := range map[string]Inventory{
-		"no run":     {Incomplete: NewShardSet(1)},
-		"no shard":   {Gaps: []GapRun{first}},
-		"same shard": {Incomplete: NewShardSet(1), Gaps: []GapRun{first, first}},
-		"epoch 0":    {Incomplete: NewShardSet(1), Gaps: []GapRun{{LastEpoch: 1}}},
-		"reversed":   {Incomplete: NewShardSet(1), Gaps: []GapRun{{FirstEpoch: 2, LastEpoch: 1}}},
+		"partial range":      {Retained: make(IDRanges, 9)},
+		"overlapping ranges": {Retained: EncodeIDRanges([]IDRange{{1, 5}, {5, 6}})},
+		"no run":             {Incomplete: NewShardSet(1)},
+		"no shard":           {Gaps: []GapRun{first}},
+		"same shard":         {Incomplete: NewShardSet(1), Gaps: []GapRun{first, first}},
+		"epoch 0":            {Incomplete: NewShardSet(1), Gaps: []GapRun{{LastEpoch: 1}}},
+		"reversed":           {Incomplete: NewShardSet(1), Gaps: []GapRun{{FirstEpoch: 2, LastEpoch: 1}}},
 	} {
 		if inventory.validate() == nil {
 			t.Errorf("%s: the inventory is valid", name)
@@ -72,4 +75,35 @@ func TestEncodingOfGapsAndBudgetIsStable(t *testing.T) {
 	statement.Inventory.SetGaps(map[uint32]EpochRange{3: {5, 6}, 4: {5, 6}, 300: {7, OpenEnd}})
 	statement.LedgerStalled, statement.Budget = true, Budget{IsCapped: true}
 	golden.Check(t, "testdata/attestation-gaps.cbor", signing.Encode(signing.Sign(testKey, testArchive, statement)))
+}
+
+func TestIntersectionRetainsWhatBothInventoriesCover(t *testing.T) {
+	const shardBits = 2
+	drawInventory := func(t *rapid.T) Inventory {
+		inventory, gaps := Inventory{Epoch: 1, Shards: NewShardSet(0, 1, 2, 3)}, map[uint32]EpochRange{}
+		for _, shard := range rapid.SliceOfN(rapid.Uint32Range(0, 3), 0, 4).Draw(t, "incomplete") {
+			gaps[shard] = EpochRange{1, 1}
+		}
+		inventory.SetGaps(gaps)
+		var ranges []IDRange
+		bounds := slices.Sorted(slices.Values(rapid.SliceOfNDistinct(rapid.Uint64Range(0, 255), 0, 20, rapid.ID).Draw(t, "bounds")))
+		for ; len(bounds) >= 2; bounds = bounds[2:] {
+			ranges = append(ranges, IDRange{bounds[0] << 32, bounds[1] << 32})
+		}
+		inventory.Retained = EncodeIDRanges(ranges)
+		return inventory
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		a, b := drawInventory(t), drawInventory(t)
+		both := a.Intersect(&b, shardBits)
+		if err := both.validate(); err != nil {
+			t.Fatal(err)
+		}
+		for firstByte := range 256 {
+			id := content.ID{byte(firstByte)}
+			if actual := both.Covers(id, 1, shardBits); actual != (a.Covers(id, 1, shardBits) && b.Covers(id, 1, shardBits)) {
+				t.Fatalf("firstByte=%d: the intersection has isCovered=%t", firstByte, actual)
+			}
+		}
+	})
 }

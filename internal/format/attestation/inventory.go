@@ -2,6 +2,7 @@ package attestation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 const MaxMissingCount = 256
 
 // Inventory claims every live file of Shards that was added at or before Epoch, except Missing,
-// and except those that were added in the gap of an incomplete shard. The zero value claims nothing.
+// and except those that were added in the gap of an incomplete shard and are not Retained. The zero value claims nothing.
 type Inventory struct {
 	Epoch  uint64   `cbor:"1,keyasint"`
 	Shards ShardSet `cbor:"2,keyasint"`
@@ -22,6 +23,8 @@ type Inventory struct {
 	// Incomplete has the shards with a gap. Gaps is in ascending order of shard. See [Inventory.SetGaps].
 	Incomplete ShardSet `cbor:"4,keyasint,omitzero"`
 	Gaps       []GapRun `cbor:"5,keyasint,omitempty"`
+	// Retained holds the IDs to which no gap applies.
+	Retained IDRanges `cbor:"6,keyasint,omitempty"`
 }
 
 // ShardFlags names the shards for which other servers must rely less on the signer. A false flag
@@ -55,7 +58,8 @@ func (i *Inventory) Covers(id content.ID, addedEpoch uint64, shardBits int) bool
 
 // CoversInShard is [Inventory.Covers] for a file of shard, which is in Shards.
 func (i *Inventory) CoversInShard(id content.ID, addedEpoch uint64, shard uint32) bool {
-	return addedEpoch <= i.Epoch && (addedEpoch == 0 || !i.FindGap(shard).Contains(addedEpoch)) && !i.IsMissing(id)
+	isInGap := addedEpoch != 0 && i.FindGap(shard).Contains(addedEpoch) && !i.Retained.Contains(id)
+	return addedEpoch <= i.Epoch && !isInGap && !i.IsMissing(id)
 }
 
 // IsMissing reports whether id is in Missing.
@@ -69,19 +73,20 @@ func (i *Inventory) IsMissing(id content.ID) bool {
 
 // Intersect returns the inventory that covers the files that both cover, except those between two gaps of one shard.
 // It may exceed the limits of an attestation.
-func (i *Inventory) Intersect(other *Inventory) Inventory {
+func (i *Inventory) Intersect(other *Inventory, shardBits int) Inventory {
 	missing := i.Missing
 	if !slices.Equal(missing, other.Missing) {
 		missing = SortIDs(slices.Concat(missing, other.Missing))
 	}
 	result := Inventory{Epoch: min(i.Epoch, other.Epoch), Shards: i.Shards.Intersect(other.Shards), Missing: missing}
 	result.intersectGaps(i, other)
+	result.Retained = intersectRetained(i, other, shardBits)
 	return result
 }
 
 // HasSameClaim reports whether both inventories are equal apart from their epochs.
 func (i *Inventory) HasSameClaim(other *Inventory) bool {
-	return i.Shards.Equal(other.Shards) && slices.Equal(i.Missing, other.Missing) && i.hasSameGaps(other)
+	return i.Shards.Equal(other.Shards) && slices.Equal(i.Missing, other.Missing) && i.hasSameGaps(other) && bytes.Equal(i.Retained, other.Retained)
 }
 
 // Digest returns the value by which a verdict names the claim that it sampled.
@@ -101,5 +106,5 @@ func (i *Inventory) validate() error {
 			return fmt.Errorf("missing ID at index=%d is not in ascending order", index)
 		}
 	}
-	return i.validateGaps()
+	return errors.Join(i.validateGaps(), i.Retained.validate())
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -61,10 +62,12 @@ type shortfall struct {
 	objects missingSet
 	// untracked holds the added epochs of further missing objects, or is zero. Only a scan narrows it.
 	untracked attestation.EpochRange
+	// retained is the result of findRetained at the last scan, without the ranges that have lacked an object since.
+	retained []attestation.IDRange
 }
 
-// claims records what scans found. It does no I/O and has no clock. Its size depends
-// on the number of shards, never on the number of objects.
+// claims records what scans found. It does no I/O and has no clock. Its size depends on the number
+// of shards and of scattered losses, never on the number of stored objects.
 type claims struct {
 	shardBits int
 	shards    []shardFlags
@@ -226,6 +229,15 @@ func (c *claims) addMissing(id content.ID, object missingObject) (wasCovered boo
 	}
 	known.epochs, known.isLost = known.epochs.Extend(object.epochs), known.isLost || wasCovered
 	c.trackMissing(shard, id, known)
+	lacked, prefix := c.shortfalls[shard], attestation.GetIDPrefix(id)
+	index := sort.Search(len(lacked.retained), func(index int) bool { return lacked.retained[index].Last >= prefix })
+	if index < len(lacked.retained) && lacked.retained[index].First <= prefix {
+		lacked.retained = slices.Delete(lacked.retained, index, index+1)
+		c.shards[shard] |= needsScan
+	}
+	if object.epochs.First <= c.storedEpochs[shard].Last {
+		c.shards[shard] |= needsScan // It finds the ranges to retain.
+	}
 	c.markChanged()
 	c.isRetracted = c.isRetracted || wasCovered
 	return wasCovered
@@ -245,7 +257,7 @@ func (c *claims) addPresent(id content.ID) {
 	if len(lacked.objects) == 0 && lacked.untracked.IsZero() {
 		delete(c.shortfalls, shard)
 	}
-	if !lacked.untracked.IsZero() || c.has(shard, isIncomplete|hasOversized) {
+	if !lacked.untracked.IsZero() || len(lacked.retained) > 0 || c.has(shard, isIncomplete|hasOversized) {
 		c.shards[shard] |= needsScan
 	}
 }
@@ -269,6 +281,9 @@ func (c *claims) applyScan(shard uint32, stored attestation.EpochRange, missing 
 	case c.has(shard, isClaimed):
 		previous := cmp.Or(c.shortfalls[shard], &shortfall{})
 		c.replaceShortfall(shard, missing)
+		if len(missing) > 0 {
+			c.shortfalls[shard].retained = previous.retained // setRetained compares it.
+		}
 		current := cmp.Or(c.shortfalls[shard], &shortfall{})
 		if !maps.Equal(previous.objects, current.objects) || previous.untracked != current.untracked || (len(missing) > 0 && stored != previousStored) {
 			c.markChanged()
@@ -282,6 +297,18 @@ func (c *claims) applyScan(shard uint32, stored attestation.EpochRange, missing 
 	c.setAttestedFlag(shard, hasOversized, oversizedCount > 0 && c.has(shard, isAssigned|isClaimed))
 	c.isRetracted = c.isRetracted || wasCovered
 	return wasCovered
+}
+
+// setRetained ends the scan of shard that found stored and missing.
+func (c *claims) setRetained(shard uint32, stored []storedObject, missing missingSet) {
+	lacked := c.shortfalls[shard]
+	if lacked == nil {
+		return
+	}
+	if retained := findRetained(stored, missing); !slices.Equal(retained, lacked.retained) {
+		lacked.retained = retained
+		c.markChanged()
+	}
 }
 
 // getInventory returns the inventory. Callers share its slices and do not modify them.

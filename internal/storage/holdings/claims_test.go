@@ -1,12 +1,16 @@
 package holdings
 
 import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // claimsModel drives [claims] as the service does, beside the true contents of a store.
@@ -54,8 +58,10 @@ func (m *claimsModel) follow(*rapid.T) {
 func (m *claimsModel) scanShard(shard uint32) missingSet {
 	missing := missingSet{}
 	var stored attestation.EpochRange
+	var storedObjects []storedObject
 	for _, object := range m.objects {
 		if object.shard() == shard && object.isStored {
+			storedObjects = append(storedObjects, storedObject{attestation.GetIDPrefix(object.id), object.addedEpoch})
 			stored = stored.Extend(newMissingObject(object.addedEpoch).epochs)
 		}
 		if object.shard() == shard && !object.isStored && object.addedEpoch <= m.claims.epoch {
@@ -63,6 +69,8 @@ func (m *claimsModel) scanShard(shard uint32) missingSet {
 		}
 	}
 	m.claims.applyScan(shard, stored, missing)
+	slices.SortFunc(storedObjects, func(a, b storedObject) int { return cmp.Compare(a.idPrefix, b.idPrefix) })
+	m.claims.setRetained(shard, storedObjects, missing)
 	return missing
 }
 
@@ -170,4 +178,48 @@ func TestInventoryCoversExactlyTheStoredObjectsAroundLostEpochs(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A server among 600 stores 23,000 of 2 million files. Losing half of them at random needs the most ranges.
+func TestInventoryCoversExactlyTheStoredObjectsAfterRandomLosses(t *testing.T) {
+	for _, lostShare := range []float64{0.02, 0.2, 0.5, 0.9} {
+		m, random := &claimsModel{claims: newClaims(modelShardBits), epoch: 3}, rand.NewChaCha8([32]byte{1})
+		m.claims.epoch = m.epoch
+		for index := range 23_000 {
+			object := &modelObject{addedEpoch: uint64(1 + index%3), isStored: rand.New(random).Float64() >= lostShare}
+			_, _ = random.Read(object.id[:]) // It never fails.
+			m.objects = append(m.objects, object)
+		}
+		for shard := range uint32(1 << modelShardBits) {
+			m.claims.claimShard(shard, m.scanShard(shard))
+			m.scanShard(shard)
+		}
+		inventory := m.claims.getInventory()
+		t.Logf("lostShare=%v inventoryBytes=%d", lostShare, len(signing.Encode(inventory)))
+		for _, object := range m.objects {
+			if isCovered := inventory.Covers(object.id, object.addedEpoch, modelShardBits); isCovered != object.isStored {
+				t.Fatalf("lostShare=%v: isCovered=%t for %+v", lostShare, isCovered, *object)
+			}
+		}
+	}
+}
+
+// Stored and lost objects alternate, so each stored one needs a range.
+func TestLimitInventoryRetainsABoundedNumberOfRanges(t *testing.T) {
+	m := &claimsModel{claims: newClaims(modelShardBits), epoch: 1}
+	m.claims.epoch = m.epoch
+	for index := range 4 * attestation.MaxIDRangeCount {
+		m.objects = append(m.objects, &modelObject{content.ID{0, byte(index >> 8), byte(index)}, 1, index%2 == 0})
+	}
+	m.claims.claimShard(0, m.scanShard(0))
+	m.scanShard(0)
+	inventory, coveredCounts := m.claims.getInventory(), map[bool]int{}
+	for _, object := range m.objects {
+		if inventory.Covers(object.id, 1, modelShardBits) {
+			coveredCounts[object.isStored]++
+		}
+	}
+	if coveredCounts[false] != 0 || coveredCounts[true] != attestation.MaxIDRangeCount {
+		t.Errorf("coveredCounts=%v by isStored, expected %d stored objects", coveredCounts, attestation.MaxIDRangeCount)
+	}
 }

@@ -162,6 +162,9 @@ func (k *inventoryKeeper) followObject(record ledger.ObjectRecord) error {
 		if isPresent {
 			c.markOccupied(shard)
 			c.storedEpochs[shard] = c.storedEpochs[shard].Extend(object.epochs)
+			if c.shortfalls[shard] != nil {
+				c.shards[shard] |= needsScan // It finds the ranges to retain.
+			}
 		} else {
 			c.addMissing(record.Object.ID, object)
 		}
@@ -211,10 +214,12 @@ func (k *inventoryKeeper) scanShardAndApply(shard uint32, limit int, apply func(
 	defer k.update(func(*claims) { k.duringScan = nil })
 	missing := missingSet{}
 	var stored attestation.EpochRange
+	var storedObjects []storedObject
 	var isLinked, hasSkipped, hasFitting bool
 	err = k.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
 		object := newMissingObject(record.AddedEpoch)
 		if isPresent {
+			storedObjects = append(storedObjects, storedObject{attestation.GetIDPrefix(record.Object.ID), record.AddedEpoch})
 			stored, isLinked = stored.Extend(object.epochs), isLinked || k.store.IsAdopted(record.Object.ID)
 		} else if record.AddedEpoch <= throughEpoch {
 			object.byteCount, object.isOversized = objectstore.Footprint(record.Object.Size), k.isOversized(record.Object)
@@ -236,6 +241,7 @@ func (k *inventoryKeeper) scanShardAndApply(shard uint32, limit int, apply func(
 		}
 	}
 	k.update(func(c *claims) {
+		isOutdated := false
 		for id, object := range k.duringScan {
 			if k.getShard(id) != shard {
 				continue
@@ -245,6 +251,7 @@ func (k *inventoryKeeper) scanShardAndApply(shard uint32, limit int, apply func(
 				continue
 			}
 			stored, isLinked = stored.Extend(missing[id].epochs), isLinked || c.has(shard, hasLinks)
+			isOutdated = true
 			delete(missing, id)
 		}
 		if !stored.IsZero() {
@@ -257,6 +264,10 @@ func (k *inventoryKeeper) scanShardAndApply(shard uint32, limit int, apply func(
 		wasIncomplete := c.has(shard, isIncomplete)
 		wasCovered = c.applyScan(shard, stored, missing)
 		apply(c, missing)
+		c.setRetained(shard, storedObjects, missing)
+		if isOutdated && c.shortfalls[shard] != nil { // storedObjects may lack an object.
+			c.shards[shard] |= needsScan
+		}
 		c.isChanged = c.isChanged || wasIncomplete != c.has(shard, isIncomplete)
 	})
 	return objects, wasCovered, nil

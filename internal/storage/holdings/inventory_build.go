@@ -14,7 +14,8 @@ import (
 const maxListedNewCount = 16
 
 // buildInventory returns the inventory, without its epoch, of the claimed shards. It lists missing objects by ID, for the shards
-// that lack the fewest, and gives each other shard a gap that holds their epochs. It omits a shard whose gap holds every stored object.
+// that lack the fewest, and gives each other shard a gap that holds their epochs. Stored objects of those epochs are retained by ranges of IDs.
+// It omits a shard of which it would claim no stored object.
 func buildInventory(claimed attestation.ShardSet, shortfalls map[uint32]*shortfall, storedEpochs []attestation.EpochRange) attestation.Inventory {
 	gaps, older, newer := map[uint32]attestation.EpochRange{}, map[uint32][]content.ID{}, map[uint32][]content.ID{}
 	for shard, lacked := range shortfalls {
@@ -48,7 +49,7 @@ func buildInventory(claimed attestation.ShardSet, shortfalls map[uint32]*shortfa
 	var omitted []uint32
 	for shard, gap := range gaps {
 		switch stored := storedEpochs[shard]; {
-		case gap.Extend(stored) == gap:
+		case gap.Extend(stored) == gap && len(shortfalls[shard].retained) == 0:
 			omitted = append(omitted, shard)
 			delete(gaps, shard)
 		case gap.Last >= stored.Last: // Each further missing file would otherwise change the claim.
@@ -57,5 +58,6 @@ func buildInventory(claimed attestation.ShardSet, shortfalls map[uint32]*shortfa
 	}
 	inventory := attestation.Inventory{Shards: claimed.Without(omitted...), Missing: attestation.SortIDs(missing)}
 	inventory.SetGaps(gaps)
+	inventory.Retained = selectRetained(gaps, shortfalls)
 	return inventory
 }

@@ -5,11 +5,10 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // The lost files outnumber the listed IDs, and share their epoch with stored ones.
-func TestKnownIssueScatteredLossesHideIntactCopies(t *testing.T) {
+func TestScatteredLossesHideIntactCopies(t *testing.T) {
 	h := newHarness(t).start()
 	objects := h.publish(3*attestation.MaxMissingCount, 100)
 	lost, stored := objects[:2*attestation.MaxMissingCount], objects[2*attestation.MaxMissingCount:]
@@ -18,6 +17,7 @@ func TestKnownIssueScatteredLossesHideIntactCopies(t *testing.T) {
 	}
 	requireError(t, h.Scrub(t.Context()), nil)
 	requireEqual(t, "covered lost objects", h.countCovered(lost...), 0)
-	coveredCount := h.countCovered(stored...)
-	knownissue.ExpectFailure(t, coveredCount == len(stored), "coveredCount=%d of %d stored objects", coveredCount, len(stored))
+	requireEqual(t, "covered stored objects", h.countCovered(stored...), len(stored))
+	h.start().waitForCoverage(true, stored...)
+	requireEqual(t, "covered lost objects after a restart", h.countCovered(lost...), 0)
 }
