@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 // execute certifies the plan, and returns the publication that completed it. That one has the
@@ -76,17 +78,43 @@ func saveAdditions(ctx context.Context, p *publication) error {
 	return p.plan(ctx, p.reportUnchanged)
 }
 
-// formatStageName returns a name that a repetition of the call has too.
-func formatStageName(p *publication) string {
-	if p.options.Directory != "" {
-		return "publish " + p.options.getDirectory() + "/"
+// selectStageName returns the name of the key's stage that has most of the first source paths, or else one that
+// a repetition of the call has too. So a changed source resumes, and disjoint sources for one directory run in parallel.
+func selectStageName(ctx context.Context, p *publication) (string, error) {
+	first := p.sources.first
+	for stage, err := range scanRows(ctx, p.client, changeset.FormatStagePrefix(p.key.Public()), p.Timeout, changeset.ParseStage) {
+		if err != nil {
+			return "", err
+		}
+		sharedCount, readCount := 0, 0
+		for operation, err := range scanRows(ctx, p.client, stage.ID.FormatOperationPrefix(), p.Timeout, changeset.ParseStagedOperation) {
+			if err != nil {
+				return "", err
+			}
+			if readCount++; len(first) == 0 || operation.Path > first[len(first)-1].Path || readCount == protocol.MaxListCount {
+				break
+			}
+			if operation.Kind.HasObject() && slices.ContainsFunc(first, func(file *SourceFile) bool { return file.Path == operation.Path }) {
+				sharedCount++
+			}
+		}
+		if 2*sharedCount > len(first) {
+			return stage.ID.Name, nil
+		}
 	}
-	return "publish from " + p.sources.first[0].Path
+	if p.options.Directory != "" {
+		return "publish " + p.options.getDirectory() + "/", nil
+	}
+	return "publish from " + first[0].Path, nil
 }
 
 // stagePlan plans again, makes the call's stage hold exactly the operations of that plan, and commits it.
 func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) (*draft, error) {
-	stage := openStageWriter(ctx, p.Publisher, formatStageName(p), owner)
+	name, err := selectStageName(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	stage := openStageWriter(ctx, p.Publisher, name, owner)
 	defer stage.close()
 	body := changeset.Publication{Stage: stage.newBatchChange()}
 	// A plan with few changes among many files has few in each part, so a batch spans parts.
@@ -96,7 +124,7 @@ func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) 
 		_, err := p.saveBatch(ctx, batch, body)
 		return err
 	}
-	err := p.plan(ctx, func(ctx context.Context, window *batchWindow, part []*plannedFile) error {
+	err = p.plan(ctx, func(ctx context.Context, window *batchWindow, part []*plannedFile) error {
 		startBatch = func(batch []*plannedFile) error {
 			return window.startBatch(ctx, func() error { return saveBatch(ctx, batch) })
 		}

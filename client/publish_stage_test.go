@@ -117,6 +117,16 @@ func TestRepeatedPublishStagesOnlyWhatItsSourceHasChanged(t *testing.T) {
 	}
 }
 
+func TestPublishResumesAStageDespiteAnotherFirstFileAndOtherOptions(t *testing.T) {
+	mesh := startStagingMesh(t)
+	mesh.interruptPublish(t, listLongFiles("added", 1, largeFileCount))
+	mesh.stagedCount.Store(0)
+	_, err := mesh.publisher.Publish(t.Context(), listLongFiles("added", 0, largeFileCount), client.PublishOptions{})
+	if header := mesh.Source.Current().Header; err != nil || mesh.stagedCount.Load() != 1 || header.FileCount != largeFileCount+4 || header.StagedCount != 0 {
+		t.Errorf("Publish = %v with stagedCount=%d header=%+v, expected 1, no deletion and no stage", err, mesh.stagedCount.Load(), header)
+	}
+}
+
 func TestStageIsListedAndDiscarded(t *testing.T) {
 	mesh := startStagingMesh(t)
 	mesh.interruptPublish(t, listLongFiles("new", 0, largeFileCount))

@@ -8,8 +8,10 @@ import (
 )
 
 func getFirstFile(tree *Tree) File {
-	for file := range tree.ListFiles() {
-		return file
+	for file, err := range tree.ListFiles() {
+		if err == nil {
+			return file
+		}
 	}
 	return File{}
 }

@@ -81,7 +81,7 @@ func (c *changeList) addStaged() error {
 		return nil
 	}
 	tree, table := manifest.Tree{Root: target.ManifestRoot, Source: c.pages}, manifest.Table{Root: target.TableRoot, Source: c.pages}
-	if err := scanStagedEntries(table, base.Epoch, c.addEntry); err != nil || !(c.isComplete() || c.mayHaveDiscarded) {
+	if err := scanStagedEntries(table, base.Epoch, c.addEntry); err != nil || (!c.isComplete() && !c.mayHaveDiscarded) {
 		return err
 	}
 	var discarded []indexRecord
