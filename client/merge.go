@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -40,7 +39,7 @@ type MergeResult struct {
 // MergeConflict is a path that both histories have changed. The archive keeps its own state.
 type MergeConflict struct {
 	Path string `json:"path"`
-	// SavedAs is the path of the lost version, or empty if the abandoned history deleted Path.
+	// SavedAs is the path of the lost version, or empty if the abandoned history deleted or retired Path.
 	SavedAs string `json:"saved_as,omitempty"`
 }
 
@@ -124,9 +123,8 @@ func (m *historyMerge) runStep(ctx context.Context) (isDone bool, _ error) {
 	case len(plan.Additions) > 0:
 		return false, m.certifyOperations(ctx, plan.Additions)
 	}
-	for hashes := range slices.Chunk(plan.HeaderHashes, changeset.MaxMergedHeaderCount) {
-		slices.SortFunc(hashes, func(left, right Hash) int { return bytes.Compare(left[:], right[:]) })
-		if err := m.saveItems(ctx, &batchSave{draft: draft{body: changeset.Publication{MergedHeaders: hashes}}}); err != nil {
+	for hashes := range slices.Chunk(plan.HeaderHashes, changeset.MaxMergedHashCount) {
+		if err := m.saveItems(ctx, &batchSave{draft: draft{body: changeset.Publication{MergedHashes: changeset.SortHashes(hashes)}}}); err != nil {
 			return false, err
 		}
 	}
@@ -141,10 +139,9 @@ func (m *historyMerge) certifyOperations(ctx context.Context, operations []chang
 	}
 	for _, batch := range splitBatches(operations, streamingLimits, measure) {
 		save := &batchSave{draft: draft{body: changeset.Publication{Operations: batch}}, substitution: &upload.Substitution{Delay: maxSubstitutionDelay}}
-		for _, operation := range batch {
-			if operation.Kind.HasObject() {
-				save.items = append(save.items, m.sources.newItem(ctx, operation))
-			}
+		if batch[0].Kind.HasObject() {
+			save.items = convertSlice(batch, func(operation changeset.Operation) upload.Item { return m.sources.newItem(ctx, operation) })
+			save.body.MergedHashes = changeset.SortHashes(changeset.ListMergeMarks(batch))
 		}
 		if err := m.saveItems(ctx, save); err != nil {
 			return err

@@ -36,6 +36,10 @@ The server is trusted to describe the lost history, as it was for the report. Th
 Counting the retired versions of one content on both sides fixed the last two. The design asked only for each path's final state. A superseded version was a confirmed save too, so it is
 saved under `recovered/` and deleted in the next step, which leaves it readable by hash.
 
+A tester, a model, then lost a confirmed save on real processes: the lost history saved and retired `x`, the publisher saved the same bytes again after the recovery, and the merge retired
+them. The planner took every version with that content for the work of an earlier merge. Comparing epochs narrows that and does not end it, since the publisher may have been first. Never retiring an unshared version would
+leave a withdrawn file live after an older holder's merge. So each merged addition now writes one row, and only a version with that row is retired. The random test had checked only the lost side.
+
 ## Missing files
 
 Merging what can be found, and recording the history as merged, would release the only copy on a holder that is offline. Merging it without the record would let an older holder's merge

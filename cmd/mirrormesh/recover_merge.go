@@ -61,7 +61,7 @@ func printMerge(output io.Writer, result client.MergeResult, isDryRun, isComplet
 	}
 	for _, conflict := range result.Conflicts {
 		if conflict.SavedAs == "" {
-			printLine(output, "conflict  %s: the lost history deleted it, and the archive has changed it since; it stays", escapeText(conflict.Path))
+			printLine(output, "conflict  %s: the lost history deleted or retired it, and the archive has changed it since; it stays", escapeText(conflict.Path))
 		} else {
 			printLine(output, "conflict  %s: the archive has changed it since; the lost version is %s", escapeText(conflict.Path), escapeText(conflict.SavedAs))
 		}

@@ -22,7 +22,7 @@ const RecoveredDirectory = "recovered"
 // Conflict is a path that both histories have changed. The archive keeps its own state.
 type Conflict struct {
 	Path string `json:"path"`
-	// SavedAs is the path of the lost version, or empty if the abandoned history deleted Path.
+	// SavedAs is the path of the lost version, or empty if the abandoned history deleted or retired Path.
 	SavedAs string `json:"saved_as,omitempty"`
 }
 
@@ -38,9 +38,9 @@ type FilePlan struct {
 // IsDone reports whether the archive has every change that it can take.
 func (p FilePlan) IsDone() bool { return len(p.Removals)+len(p.Additions) == 0 }
 
-// PlanFiles compares archive with the changes of lost after afterEpoch, an epoch of lost that archive has or has merged.
-func PlanFiles(lost, archive manifest.Tree, afterEpoch uint64) (FilePlan, error) {
-	p := planner{lost: lost, archive: archive, afterEpoch: afterEpoch}
+// PlanFiles compares archive, which has table, with the changes of lost after afterEpoch, an epoch of lost that archive has or has merged.
+func PlanFiles(lost, archive manifest.Tree, table manifest.Table, afterEpoch uint64) (FilePlan, error) {
+	p := planner{lost: lost, archive: archive, table: table, afterEpoch: afterEpoch}
 	lastPath := ""
 	err := lost.ScanChanged("", manifest.Key{}, afterEpoch, func(entry manifest.Entry) bool {
 		if entry.Path != lastPath {
@@ -49,11 +49,13 @@ func PlanFiles(lost, archive manifest.Tree, afterEpoch uint64) (FilePlan, error)
 		}
 		return p.err == nil
 	})
+	p.plan.Conflicts = slices.Compact(p.plan.Conflicts)
 	return p.plan, cmp.Or(err, p.err)
 }
 
 type planner struct {
 	lost, archive manifest.Tree
+	table         manifest.Table
 	afterEpoch    uint64
 	plan          FilePlan
 	// pathStart is the index in plan.Removals of the first operation for the current path.
@@ -164,19 +166,33 @@ func (p *planner) planFinalState(path string, prior, final manifest.Entry, kept 
 }
 
 // planRetirement retires version in the archive, or else what an earlier merge has made of it.
+// A publisher's later save of the same content stays.
 func (p *planner) planRetirement(version manifest.Entry, lost, kept history) {
-	targets := history{kept.findShared(version)}
-	if !exists(targets[0]) && lost.countVersions(version.Object, false) == 0 {
-		targets = slices.Concat(kept, p.readHistory(p.archive, p.findCopyPath(version)))
+	if shared := kept.findShared(version); exists(shared) {
+		p.addRetirement(shared, version.Reason)
+		return
 	}
-	for _, target := range targets {
-		retirement := changeset.Operation{Kind: changeset.Retire, Path: target.Path, Prior: changeset.VersionOf(target), Reason: version.Reason}
-		isPlanned := func(other changeset.Operation) bool {
-			return other.Path == target.Path && other.Prior == retirement.Prior
+	if lost.countVersions(version.Object, false) > 0 {
+		return
+	}
+	for _, target := range slices.Concat(kept, p.readHistory(p.archive, p.findCopyPath(version))) {
+		if target.Object != version.Object || target.IsRetired() || exists(lost.findShared(target)) {
+			continue
 		}
-		if target.Object == version.Object && !target.IsRetired() && !slices.ContainsFunc(p.plan.Removals[p.pathStart:], isPlanned) {
-			p.plan.Removals = append(p.plan.Removals, retirement)
+		isMerged, err := changeset.IsAddedByMerge(p.table, target)
+		if p.err = cmp.Or(p.err, err); isMerged {
+			p.addRetirement(target, version.Reason)
+		} else {
+			p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: target.Path})
 		}
+	}
+}
+
+func (p *planner) addRetirement(version manifest.Entry, reason string) {
+	retirement := changeset.Operation{Kind: changeset.Retire, Path: version.Path, Prior: changeset.VersionOf(version), Reason: reason}
+	isPlanned := func(other changeset.Operation) bool { return other.PriorKey() == retirement.PriorKey() }
+	if !version.IsRetired() && !slices.ContainsFunc(p.plan.Removals[p.pathStart:], isPlanned) {
+		p.plan.Removals = append(p.plan.Removals, retirement)
 	}
 }
 

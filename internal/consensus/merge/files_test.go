@@ -23,9 +23,13 @@ type branch struct {
 }
 
 func (b branch) tryApply(operations ...changeset.Operation) error {
-	result, rejections, err := b.Build([]changeset.Change{changesettest.Sign(testArchive, operations...)}, 1)
+	return b.tryPublication(changeset.Publication{Operations: operations})
+}
+
+func (b branch) tryPublication(publication changeset.Publication) error {
+	result, rejections, err := b.Build([]changeset.Change{changesettest.SignAt(testArchive, b.Members, b.Header.Epoch, publication)}, 1)
 	if err != nil || len(rejections) > 0 {
-		return fmt.Errorf("operations=%+v: rejections=%v err=%w", operations, rejections, err)
+		return fmt.Errorf("operations=%+v: rejections=%v err=%w", publication.Operations, rejections, err)
 	}
 	b.Advance(result)
 	return nil
@@ -61,7 +65,7 @@ func (b branch) fork(skippedEpochCount uint64) branch {
 
 func (b branch) merge(lost branch, afterEpoch uint64) []Conflict {
 	for range 4 {
-		plan, err := PlanFiles(lost.Tree, b.Tree, afterEpoch)
+		plan, err := PlanFiles(lost.Tree, b.Tree, b.Table, afterEpoch)
 		switch {
 		case err != nil:
 		case plan.IsDone():
@@ -69,7 +73,7 @@ func (b branch) merge(lost branch, afterEpoch uint64) []Conflict {
 		case len(plan.Removals) > 0:
 			err = b.tryApply(plan.Removals...)
 		default:
-			err = b.tryApply(plan.Additions...)
+			err = b.tryPublication(changeset.Publication{Operations: plan.Additions, MergedHashes: changeset.SortHashes(changeset.ListMergeMarks(plan.Additions))})
 		}
 		if err != nil {
 			b.Fatal(err)
@@ -123,6 +127,7 @@ func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
 		{"retirement and a new version", "!a a=1", "", "!a=0 a=1", 0},
 		{"retirement and the same content", "!a a=0", "", "!a=0 a=0", 0},
 		{"retired addition", "b=1 !b", "", "a=0", 0},
+		{"retired addition, saved again", "b=1 !b", "b=1", "a=0 b=1", 1},
 		{"superseded addition", "b=1 b=2", "", "a=0 b=2 -recovered/epoch-2/b=1", 0},
 		{"same change", "a=1", "a=1", "-a=0 a=1", 0},
 		{"same change, then retired", "b=1", "b=1 !b", "a=0 !b=1", 0},
@@ -150,11 +155,11 @@ func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
 
 func TestMergeOfANewerHolderRetiresWhatAnOlderOneRestored(t *testing.T) {
 	base := newBranch(t, "a=0")
-	older := base.fork(0).applySteps("b=1 a=2")
-	newer, archive := older.fork(0).applySteps("!b !a"), base.fork(100).applySteps("a=3")
+	older := base.fork(0).applySteps("b=1 a=2 c=4")
+	newer, archive := older.fork(0).applySteps("!b !a !c"), base.fork(100).applySteps("a=3 c=4")
 	archive.merge(older, 1)
 	archive.merge(newer, older.Header.Epoch)
-	if actual, expected := archive.describe(selectAll), "-a=0 a=3 !b=1 !recovered/epoch-3/a=2"; actual != expected {
+	if actual, expected := archive.describe(selectAll), "-a=0 a=3 !b=1 c=4 !recovered/epoch-3/a=2"; actual != expected {
 		t.Errorf("versions=%q, expected %q", actual, expected)
 	}
 }
@@ -175,6 +180,11 @@ func TestMergeOfRandomHistoriesLosesNoVersion(t *testing.T) {
 		isIdle, before := archive.Header.Epoch == base.Header.Epoch+100, archive.listEntries()
 		archive.merge(lost, base.Header.Epoch)
 		after := archive.listEntries()
+		for _, version := range before {
+			if version.AddedEpoch > 100 && !version.IsRetired() && slices.ContainsFunc(after, func(entry manifest.Entry) bool { return entry.Key() == version.Key() && entry.IsRetired() }) {
+				t.Errorf("seed=%d: version=%+v, saved after the recovery, is retired", seed, version)
+			}
+		}
 		for _, version := range lost.listEntries() {
 			isAccounted := slices.ContainsFunc(after, func(entry manifest.Entry) bool { return entry.Object == version.Object && !entry.IsRetired() }) ||
 				slices.ContainsFunc(before, func(entry manifest.Entry) bool { return entry.Object == version.Object && entry.RetiredEpoch > 100 })

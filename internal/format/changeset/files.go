@@ -33,7 +33,7 @@ func (s State) checkFiles(change *FileChange) (Publication, error) {
 	if err := s.checkPrecondition(change.Publication.Signer, publication.Precondition); err != nil {
 		return Publication{}, err
 	}
-	if err := cmp.Or(s.checkTag(change.Publication.Signer, publication), s.checkMergedHeaders(change.Publication.Signer, publication.MergedHeaders)); err != nil {
+	if err := cmp.Or(s.checkTag(change.Publication.Signer, publication), s.checkMergedHashes(change.Publication.Signer, publication.MergedHashes)); err != nil {
 		return Publication{}, err
 	}
 	known, err := s.findKnownObjects(operations)

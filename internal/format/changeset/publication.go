@@ -165,9 +165,9 @@ type Publication struct {
 	Nonce [16]byte `cbor:"5,keyasint,omitzero"`
 	// Stage, if not nil, diverts the operations into a stage, or ends one. It needs format 4.
 	Stage *StageChange `cbor:"10,keyasint,omitempty"`
-	// Tag, if not nil, is created. MergedHeaders, in ascending order, records those headers of abandoned histories as merged. Both need format 4.
-	Tag           *Tag           `cbor:"15,keyasint,omitempty"`
-	MergedHeaders []signing.Hash `cbor:"16,keyasint,omitempty"`
+	// Tag, if not nil, is created. MergedHashes, in ascending order, records headers and versions of abandoned histories as merged. Both need format 4.
+	Tag          *Tag           `cbor:"15,keyasint,omitempty"`
+	MergedHashes []signing.Hash `cbor:"16,keyasint,omitempty"`
 }
 
 // MessageType implements [signing.Message].

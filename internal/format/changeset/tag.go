@@ -93,8 +93,8 @@ func (s State) listPermanentRows(signer signing.PublicKey, publication Publicati
 		value := tagValue{cmp.Or(tag.Epoch, s.nextEpoch()), s.getPublisherNumber(signer)}
 		rows = append(rows, manifest.Row{Key: FormatTagPrefix(tag.Directory) + tag.Name, Epoch: s.nextEpoch(), Value: signing.Encode(value)})
 	}
-	for _, hash := range publication.MergedHeaders {
-		rows = append(rows, manifest.Row{Key: formatMergedHeaderKey(hash), Epoch: s.nextEpoch(), Value: []byte{}})
+	for _, hash := range publication.MergedHashes {
+		rows = append(rows, manifest.Row{Key: formatMergedHashKey(hash), Epoch: s.nextEpoch(), Value: []byte{}})
 	}
 	return rows
 }

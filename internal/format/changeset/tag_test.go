@@ -47,7 +47,7 @@ func TestVotersRefuseAChangeOutsideThePrefixes(t *testing.T) {
 		"deletion":   signOperations(own, changesettest.Delete(state.Tree, "labs/ab/file")),
 		"retirement": signOperations(changesettest.Retire(state.Tree, "labs/ab/file", "test")),
 		"tag":        state.signTag(state.laboratory, "labs", "v1", 1),
-		"merge":      state.signBody(state.laboratory, changeset.Publication{MergedHeaders: []signing.Hash{{1}}}),
+		"merge":      state.signBody(state.laboratory, changeset.Publication{MergedHashes: []signing.Hash{{1}}}),
 	} {
 		if err := state.Check(change); getCode(err) != changeset.CodeUnauthorized {
 			t.Errorf("%s: Check = %v, expected %s", name, err, changeset.CodeUnauthorized)
@@ -90,7 +90,7 @@ func TestTagNeverChanges(t *testing.T) {
 func TestMergedHeadersAreRecordedOnce(t *testing.T) {
 	state := newLaboratoryState(t)
 	signMerge := func(hashes ...signing.Hash) changeset.Change {
-		return state.signBody(state.owner, changeset.Publication{MergedHeaders: hashes})
+		return state.signBody(state.owner, changeset.Publication{MergedHashes: hashes})
 	}
 	if err := state.Check(signMerge(signing.Hash{1}, signing.Hash{1})); getCode(err) != changeset.CodeInvalid {
 		t.Errorf("Check of a repeated header = %v, expected %s", err, changeset.CodeInvalid)

@@ -20,7 +20,7 @@ func compareLedgers(abandoned *ledger.Ledger, archive *ledger.State) (plan merge
 	if err != nil || len(hashes) == 0 {
 		return plan, err
 	}
-	if plan.FilePlan, err = merge.PlanFiles(lost.Tree, archive.Tree, afterEpoch); err != nil {
+	if plan.FilePlan, err = merge.PlanFiles(lost.Tree, archive.Tree, archive.Table, afterEpoch); err != nil {
 		return plan, err
 	}
 	// Without that certificate the differences may include later changes of the archive.

@@ -148,7 +148,7 @@ func TestMergeOfAnOlderHolderKeepsARetirement(t *testing.T) {
 	}
 	slices.SortFunc(plan.HeaderHashes, func(left, right signing.Hash) int { return slices.Compare(left[:], right[:]) })
 	state := archive.Current()
-	archive.Advance(changesettest.SignAt(soleArchive, state.Members, state.Header.Epoch, changeset.Publication{MergedHeaders: plan.HeaderHashes}))
+	archive.Advance(changesettest.SignAt(soleArchive, state.Members, state.Header.Epoch, changeset.Publication{MergedHashes: plan.HeaderHashes}))
 	if plan, err := compareLedgers(older.Ledger, archive.Current()); err != nil || !plan.IsRedundant() || len(plan.HeaderHashes) > 0 {
 		t.Errorf("after the merge: plan=%+v err=%v, expected nothing to merge", plan, err)
 	}

@@ -103,7 +103,7 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
 	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
 		if n.abandoned.exist() {
-			return nil, errUnmergedLedger
+			return nil, refusalError{errUnmergedLedger}
 		}
 		return s.reportDrain(ctx)
 	})
