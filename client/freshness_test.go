@@ -72,7 +72,7 @@ func TestLyingServerConfirmsAReplacedVersion(t *testing.T) {
 			liar.SetFault(rewriteAnswer(func(answer *protocol.Answer) { answer.Freshness = signing.Encode(replayed) }))
 			keepSeeds(t, mesh, 1)
 			reader := openReader(t, mesh, client.Options{})
-			if file, err := reader.Resolve(t.Context(), "file", 0); !errors.Is(err, client.ErrVerification) && !(file.IsUnconfirmed && reader.Epoch().IsUnconfirmed) {
+			if file, err := reader.Resolve(t.Context(), "file", 0); !errors.Is(err, client.ErrVerification) && (!file.IsUnconfirmed || !reader.Epoch().IsUnconfirmed) {
 				t.Errorf("Resolve = %+v, %v; expected a mark or ErrVerification", file, err)
 			}
 			if _, err := reader.Resolve(t.Context(), "added", 0); err == nil || errors.Is(err, client.ErrNotFound) {
