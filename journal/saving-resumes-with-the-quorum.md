@@ -33,6 +33,9 @@ The same argument removes the transfer allowance from voters that have the chang
 Quick voters must not pull slow ones into their timeout, so "more than f have timed out" no longer ends a slow proposal's round at once.
 A lying proposer gains 4T by heartbeats, and more only while entries are staged. The allowance after a large epoch and the delayed check of a relayed proposal are gone.
 
+A run of 20,000 seeds of each schedule found two faults that 3,000 had missed. A process that was paused for an hour during its build added that hour to its round, so the added time is now capped.
+And restarted voters, which abstain, could doom the round of a locked large proposal while the others waited 3 s for it, so a locked voter joins their timeouts at once.
+
 ## Traffic
 
 | Path | Before | Now |

@@ -88,9 +88,10 @@ func (m *Machine) Advance(now time.Duration, parent Parent) Effects {
 	previous := m.epochState
 	m.previousVotes = previous.votes
 	m.epochState = epochState{
-		epoch: parent.Epoch + 1, signerSet: newSignerSet(parent, m.config.Application.IsExcluded), maxBuildTime: parent.MaxBuildTime,
-		dueAt: now + m.config.EpochInterval - min(max(parent.Age, 0), m.config.EpochInterval),
-		votes: voteLog{epoch: parent.Epoch + 1, voters: parent.Voters},
+		epoch: parent.Epoch + 1, signerSet: newSignerSet(parent, m.config.Application.IsExcluded),
+		maxBuildTime: buildTimeoutCount*m.config.RoundTimeout + parent.MaxBuildTime,
+		dueAt:        now + m.config.EpochInterval - min(max(parent.Age, 0), m.config.EpochInterval),
+		votes:        voteLog{epoch: parent.Epoch + 1, voters: parent.Voters},
 	}
 	m.selfIndex, m.round = slices.Index(m.signers, m.config.Key), roundState{startedAt: now}
 	switch {

@@ -96,7 +96,7 @@ func (m *Machine) receiveBuilding(senderIndex int, message *Message) {
 	if round.buildStartedAt == 0 {
 		round.buildStartedAt = m.now
 	}
-	if m.now-round.buildStartedAt < m.growTimeout(buildTimeoutCount*m.config.RoundTimeout+m.maxBuildTime) {
+	if m.now-round.buildStartedAt < m.growTimeout(m.maxBuildTime) {
 		round.timerStartedAt = m.now
 	}
 }

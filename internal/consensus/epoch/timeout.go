@@ -84,7 +84,8 @@ func (m *Machine) getRoundDeadline() time.Duration {
 	case m.lock.Rank() == round.number+1:
 		return deadline
 	case !m.lacksChangeSet():
-		return deadline + m.growTimeout(round.workTime) + min(m.getTransferAllowance(), maxHolderAllowanceCount*m.getRoundTimeout())
+		// A pause of this process during its work would otherwise extend the round by as much.
+		return deadline + m.growTimeout(min(round.workTime, m.maxBuildTime)) + min(m.getTransferAllowance(), maxHolderAllowanceCount*m.getRoundTimeout())
 	case round.hasLargeProposal() && m.stalledCount < replicatedRoundCount && m.config.IsReplicating != nil && m.config.IsReplicating():
 		return deadline
 	default:
@@ -127,8 +128,8 @@ func (m *Machine) timeOut() {
 	state := &m.round.timeout
 	if state.vote == nil {
 		state.isSkipped = m.shouldSkipRound()
-		// Quicker voters time out while the others still receive or check a slow proposal.
-		isJoining := state.isBlocked && (!m.hasSlowProposal() || m.isProposerDisconnected())
+		// Quicker voters time out while the others still receive or check a slow proposal. A quorum has checked a locked one.
+		isJoining := state.isBlocked && (!m.hasSlowProposal() || m.lock != nil || m.isProposerDisconnected())
 		if !state.isSkipped && !isJoining && (!m.isActive || !m.hasElapsed(m.getRoundDeadline())) {
 			return
 		}

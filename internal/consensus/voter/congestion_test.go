@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -103,13 +104,15 @@ func TestBulkChangesAreCertifiedOverCongestedLinks(t *testing.T) {
 
 func TestReplicationQueriesEachPairABoundedNumberOfTimes(t *testing.T) {
 	const voterCount = 10
-	var sentBytes, queryCount atomic.Int64
+	var sentBytes, queryCount, proposalCopyCount atomic.Int64
 	configure := func(serverIndex int, config *Config) {
 		limitUplinks(125_000, &sentBytes)(serverIndex, config)
 		config.Network = interceptingNetwork{Network: config.Network, wrap: func(method string, handler transport.Handler) transport.Handler {
 			return func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
 				if method == MethodQueryChanges {
 					queryCount.Add(1)
+				} else if message, err := epoch.ParseMessage(request); method == MethodMessage && err == nil && message.ChangeSetBytes > epoch.MaxInlineBytes {
+					proposalCopyCount.Add(1)
 				}
 				return handler(ctx, from, request)
 			}
@@ -118,8 +121,11 @@ func TestReplicationQueriesEachPairABoundedNumberOfTimes(t *testing.T) {
 	runCluster(t, voterCount, voterCount, configure, func(c *cluster) {
 		c.activateReplication()
 		c.submit(0, c.newLargeChange(300), 5*time.Minute)
-		if actual := queryCount.Load(); actual == 0 || actual > 2*voterCount*voterCount {
-			t.Errorf("queryCount=%d, expected at most two for each ordered pair of %d voters", actual, voterCount)
+		// Each failed proposal makes every voter ask once more.
+		proposalCount := proposalCopyCount.Load() / (voterCount - 1)
+		t.Logf("queryCount=%d proposalCount=%d", queryCount.Load(), proposalCount)
+		if actual := queryCount.Load(); actual == 0 || actual > (1+proposalCount)*voterCount*(voterCount-1) {
+			t.Errorf("queryCount=%d, expected at most 1+proposalCount for each ordered pair of %d voters", actual, voterCount)
 		}
 	})
 }

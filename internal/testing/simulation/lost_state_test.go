@@ -200,3 +200,15 @@ func TestSlowCheckIsCertifiedInItsFirstRound(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseDuringABuildDoesNotExtendItsRound(t *testing.T) {
+	s := newScript(t, 3)
+	s.scenario.maxWorkTime = time.Second
+	proposer := s.getProposer(0)
+	s.setDropFilter(func(_, _ *process, message *epoch.Message) bool {
+		return message.Kind == epoch.KindProposal && message.Round == 0
+	})
+	s.submitFile()
+	proposer.monotonicOffset += 30 * time.Minute
+	s.waitUntil("the file is saved", func() bool { return len(s.pending) == 0 })
+}
