@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 )
@@ -65,8 +66,17 @@ func TestGatewayThatReadsNoBytesLearnsFurtherServers(t *testing.T) {
 		if err := errors.Join(err, archive.Save(mesh.ArchiveFile)); err != nil {
 			t.Fatal(err)
 		}
-		var isAsked atomic.Bool
+		var isAsked, hasSentMap atomic.Bool
 		mesh.Servers[1].SetFault(apitest.RewriteBody(func(_ *http.Request, body []byte) []byte { isAsked.Store(true); return body }))
+		// A query needs one answer, so only a slow seed makes the gateway ask a second server.
+		mesh.Servers[0].SetFault(apitest.RewriteBody(func(_ *http.Request, body []byte) []byte {
+			if answer, err := protocol.ParseAnswer(body); err == nil && len(answer.HolderMap) > 0 {
+				hasSentMap.Store(true)
+			} else if hasSentMap.Load() {
+				time.Sleep(time.Second)
+			}
+			return body
+		}))
 		catalog := openClientCatalog(t, mesh)
 		for deadline := time.Now().Add(time.Minute); !isAsked.Load(); time.Sleep(10 * time.Millisecond) {
 			if isListing {
