@@ -10,7 +10,7 @@ import (
 )
 
 // maxListedNewCount bounds the listed objects that are newer than every stored one of their shard. A gap expresses those
-// exactly and in less space, but a holder with a gap counts for none of the shard's files in the totals of the status.
+// exactly and in less space, but a holder with a gap counts for none of the shard's files in the totals of the status, unless the shard is at risk.
 const maxListedNewCount = 16
 
 // buildInventory returns the inventory, without its epoch, of the claimed shards. It lists missing objects by ID, for the shards

@@ -5,10 +5,14 @@ import (
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
 // MaxListedRiskCount bounds a list of files at risk, and so the shards that are reported for one.
 const MaxListedRiskCount = 500
+
+// maxVisitedFileCount bounds the files that one measurement counts singly. In further shards a holder with a gap counts for no file.
+const maxVisitedFileCount = 200_000
 
 // Health describes the whole archive as one server sees it.
 type Health struct {
@@ -19,8 +23,7 @@ type Health struct {
 	// Target is the number of holders that a file should have. At Threshold or fewer it is at risk.
 	Target, Threshold int
 	// FileCountByHolders counts distinct files by their audited, ranked holders in distinct
-	// operators. A holder that lags behind a shard's files counts for none of them. Those without
-	// an own copy count as one while too few others have one.
+	// operators. Those without an own copy count as one while too few others have one.
 	FileCountByHolders []int64
 	// The files at risk exclude those whose audits are not due yet. The bytes of single missing
 	// files are estimated. AtRiskShards has the fewest holders first.
@@ -47,6 +50,7 @@ func (p *Planner) MeasureHealth(input Input) Health {
 		usable = v.listUsable()
 	}
 	var buffer [32]*audit.ServerStatus
+	var visitedCount int64
 	for shard := range uint32(p.policy.ShardCount()) {
 		summary := input.Summarize(shard)
 		if summary.FileCount == 0 {
@@ -73,6 +77,12 @@ func (p *Planner) MeasureHealth(input Input) Health {
 		for id := range missingIDs {
 			counts = append(counts, v.countFileCopies(holders, id, selectAudited))
 		}
+		isAtRisk := completeHolderCount <= v.threshold || slices.ContainsFunc(counts, func(count int) bool { return count <= v.threshold })
+		if isAtRisk && visitedCount+summary.FileCount <= maxVisitedFileCount {
+			if fileCounts := countHoldersByFile(v, window, epoch); int64(len(fileCounts)) == summary.FileCount {
+				counts, visitedCount = fileCounts, visitedCount+summary.FileCount
+			}
+		}
 		slices.Sort(counts)
 		for _, count := range counts[:min(int64(len(counts)), summary.FileCount)] {
 			record(count, 1)
@@ -93,4 +103,22 @@ func (p *Planner) MeasureHealth(input Input) Health {
 	}
 	slices.SortStableFunc(health.AtRiskShards, func(a, b ShardHealth) int { return cmp.Compare(a.HolderCount, b.HolderCount) })
 	return health
+}
+
+// countHoldersByFile returns the holder count of each file of the window's shard, or nil if no holder has a gap in it or the files are unknown.
+func countHoldersByFile(v *view, window shardWindow, requiredEpoch uint64) (counts []int) {
+	shard := window.shard
+	holders, _ := v.appendHolders(nil, window, 0, selectAudited)
+	if v.VisitFiles == nil || !slices.ContainsFunc(holders, func(server *audit.ServerStatus) bool { return server.Audited.Incomplete.Contains(shard) }) {
+		return nil
+	}
+	err := v.VisitFiles(shard, func(id content.ID, addedEpoch uint64) {
+		counts = append(counts, v.countCopies(holders, shard, func(server *audit.ServerStatus) bool {
+			return !server.Audited.CoversInShard(id, min(addedEpoch, requiredEpoch), shard) // The audits of later files are not due.
+		}))
+	})
+	if err != nil {
+		return nil
+	}
+	return counts
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 )
 
@@ -34,4 +36,25 @@ func TestHealthFollowsARepairFromNoHolderToItsAudit(t *testing.T) {
 	checkCounts([3]int64{100, 0, 100})
 	s.hold(7, 8)
 	checkCounts([3]int64{})
+}
+
+func TestHealthCountsTheRetainedFilesOfAShardWithGaps(t *testing.T) {
+	s := newScenario(20, 20)
+	retained := attestation.EncodeIDRanges([]attestation.IDRange{{Last: attestation.GetIDPrefix(content.ID{0, 0, 59})}})
+	for _, server := range s.ranked[:s.policy.HolderCount] {
+		server.Audited.SetGaps(map[uint32]attestation.EpochRange{testShard: {First: 1, Last: 1}})
+		server.Audited.Retained = retained
+		server.Claimed = server.Audited
+	}
+	input := s.getInput()
+	input.VisitFiles = func(_ uint32, visit func(content.ID, uint64)) error {
+		for index := range byte(100) {
+			visit(content.ID{0, 0, index}, 1)
+		}
+		return nil
+	}
+	health := s.planners[0].MeasureHealth(input)
+	if health.NoHolderFileCount != 40 || health.FileCountByHolders[s.policy.HolderCount] != 60 {
+		t.Errorf("health = %+v, expected 40 files without a holder and 60 with all", health)
+	}
 }

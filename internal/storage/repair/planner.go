@@ -15,6 +15,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
@@ -34,6 +35,8 @@ type Input struct {
 	// Epoch is the newest certified epoch, which Summarize describes.
 	Epoch     uint64
 	Summarize func(shard uint32) ShardSummary
+	// VisitFiles visits the live files of a shard. It may be nil. Only [Planner.MeasureHealth] calls it.
+	VisitFiles func(shard uint32, visit func(id content.ID, addedEpoch uint64)) error
 	// Optional copies must leave HeadroomBytes of the server's AvailableBytes.
 	AvailableBytes, HeadroomBytes int64
 }

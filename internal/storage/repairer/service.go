@@ -271,6 +271,14 @@ func (s *Service) readInput() (repair.Input, bool) {
 	snapshot := s.config.Snapshot()
 	return repair.Input{
 		Now: time.Now(), Snapshot: snapshot, Epoch: s.config.Ledger.Current().Header.Epoch,
+		VisitFiles: func(shard uint32, visit func(content.ID, uint64)) error {
+			return s.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
+				if record.IsLive() {
+					visit(record.Object.ID, record.AddedEpoch)
+				}
+				return true
+			})
+		},
 		Summarize: s.summarize, AvailableBytes: s.config.Holdings.GetRepairBytes(), HeadroomBytes: s.config.Holdings.HeadroomBytes(),
 	}, snapshot != nil
 }
