@@ -2,6 +2,7 @@ package walkthrough
 
 import (
 	"fmt"
+	"html"
 	"regexp"
 	"strings"
 	"testing"
@@ -9,19 +10,50 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
-const defineGetEpoch = `getEpoch() { mirrormesh status | awk '$1 == "Epoch" { print $2 + 0 }'; }`
+const (
+	defineGetEpoch = `getEpoch() { mirrormesh status | awk '$1 == "Epoch" { print $2 + 0 }'; }`
+	// isolateClient enters an empty home directory, and replaces the AWS variables with dummy credentials.
+	// rclone 1.60 cannot create an S3 client while AWS_CA_BUNDLE is set.
+	isolateClient = `cd "$(mktemp -d -p .)" && export HOME=$PWD LANG=C.UTF-8 && unset "${!AWS_@}"
+export AWS_ACCESS_KEY_ID=dummy AWS_SECRET_ACCESS_KEY=dummy AWS_EC2_METADATA_DISABLED=true`
+)
 
-var clientRowPattern = regexp.MustCompile("(?m)^\\| (.*) \\| `(.*)` \\|$")
+var (
+	clientRowPattern        = regexp.MustCompile("(?m)^\\| (.*) \\| `(.*)` \\|$")
+	dashboardCommandPattern = regexp.MustCompile(`(?s)<pre>(.*?)</pre>`)
+)
+
+// runDashboardCommands runs each command of the dashboard's root directory as a browser displays it.
+func runDashboardCommands(reader *machine) {
+	outputDirectories := map[string]string{"mirrormesh": "download", "wget": ".", "rclone": "download"}
+	matches := dashboardCommandPattern.FindAllStringSubmatch(reader.runScript(`curl -fsS "$OTHER_URL/dashboard/files"`), -1)
+	if len(matches) != len(outputDirectories) {
+		reader.t.Errorf("the dashboard has commandCount=%d, expected %d", len(matches), len(outputDirectories))
+	}
+	for _, match := range matches {
+		command := html.UnescapeString(match[1])
+		program := strings.Fields(command)[0]
+		reader.t.Run("dashboard's "+program, func(t *testing.T) {
+			if program != "mirrormesh" {
+				testprogram.Require(t, program)
+			}
+			compareTree := fmt.Sprintf("diff -r %s/surveys/2026 ../survey", outputDirectories[program])
+			reader.forSubtest(t).runScript(strings.Join([]string{isolateClient, command, compareTree}, "\n"))
+		})
+	}
+}
 
 // runClientCommands runs every row of the table of clients, with its placeholders filled in.
 func runClientCommands(reader *machine, page *manual) {
 	const (
-		// rclone 1.60 cannot create an S3 client while AWS_CA_BUNDLE is set.
-		isolateClient     = `cd "$(mktemp -d -p .)" && export HOME=$PWD LANG=C.UTF-8 && unset "${!AWS_@}"`
 		writeOutdatedFile = "echo outdated > large.bin && touch -d 2001-01-01 large.bin"
 		writeOutdatedTree = "mkdir -p surveys/2026 && (cd surveys/2026 && " + writeOutdatedFile + ")"
 		compareFile       = "cmp large.bin ../survey/large.bin"
 		compareTree       = "diff -r surveys/2026 ../survey"
+		publishRepository = `git init -q source && cp ../survey/results.csv source && git -C source add results.csv
+git -C source -c user.name=Researcher -c user.email=researcher@example.org commit -q -m "Add the results"
+git -C source update-server-info
+mirrormesh publish source --as repository --include-vcs --key "$KEY"`
 	)
 	tests := map[string]struct{ prepare, check string }{
 		"Update a file":                          {writeOutdatedFile, compareFile},
@@ -31,9 +63,11 @@ func runClientCommands(reader *machine, page *manual) {
 		"Compare a copy":                         {"mkdir surveys && cp -r ../survey surveys/2026", ""},
 		"Update a tree and delete removed files": {writeOutdatedTree + " && touch surveys/2026/obsolete", compareTree},
 		"Read from the holders directly":         {"", "cmp aria2-downloads/large.bin ../survey/large.bin"},
+
+		"Clone a repository that was published after `git update-server-info`": {publishRepository, "cmp repository/results.csv ../survey/results.csv"},
 	}
 	placeholders := strings.NewReplacer("URL", "$OTHER_URL", "/N/", "/$(getEpoch)/", "FILE", "large.bin",
-		"PATH", "surveys/2026/large.bin", "DIRECTORY", "surveys/2026", "OUTPUT", "surveys/2026")
+		"PATH", "surveys/2026/large.bin", "DIRECTORY/.git", "repository/.git", "DIRECTORY", "surveys/2026", "OUTPUT", "surveys/2026")
 	rows := clientRowPattern.FindAllStringSubmatch(page.sections["Clients"], -1)
 	if len(rows) != len(tests) {
 		reader.t.Errorf("the table of clients has rowCount=%d, expected %d", len(rows), len(tests))
@@ -70,7 +104,7 @@ mirrormesh publish survey --as surveys/2026 --key "$KEY"`)
 	m.runSection(reading, "Download files", "surveys/", "results.csv")
 	m.runScript(`cmp results.csv survey/results.csv && diff -r copy survey && rm results.csv`)
 	m.runScript(`mirrormesh get -r surveys/2026 -o from-liar --server "$PUBLIC_URL" && diff -r from-liar survey`)
-	m.runScript(`curl -fsS "$OTHER_URL/dashboard/files" | sed -n 's|<pre>\(.*\)</pre>.*|\1|p' | bash && diff -r download/surveys/2026 survey`)
+	runDashboardCommands(m.machine)
 	// The manual's reader sees the gateway start before typing the next command.
 	m.runScript(`curl() { command curl --retry 200 --retry-delay 1 --retry-connrefused "$@"; }
 ` + overHTTP.getBlocks(t, "Reading over HTTP", "sh") + "cmp results.csv survey/results.csv")
