@@ -1,9 +1,10 @@
 # Tests of the open bugs
 
-A helper, a model, wrote one test for each line of the README's [known issues](../README.md#known-issues), from the fixers' reports.
+A helper, a model, wrote one test for each line of the [known issues](../docs/known-issues.md), from the fixers' reports.
+The list was in the README then. This entry predates format 4, which made many of the tests below ordinary, or tests of a [stated limit](../docs/design/threat-model.md).
 
 **The marker.** A test asserts the correct behavior through `knownissue.ExpectFailure`, which inverts only that assertion. A failed set-up fails the test, and so does a bug
-that is gone. The test's name is the issue's name, so no second list can drift. `TestReadmeListsExactlyTheExpectedFailures` compares those names, and Python's `expectedFailure`, with the README.
+that is gone. The test's name is the issue's name, so no second list can drift. `TestPageOfKnownIssuesListsExactlyTheExpectedFailures` compares those names, and Python's `expectedFailure`, with that list.
 Rejected: `t.Skip`, which would never notice a fix, and inverting a whole test, which would hide a broken fixture.
 
 **What the tests show.** The Go tests use package fixtures and no processes, so that they are deterministic. These show a mechanism and not the whole fault:
@@ -34,9 +35,9 @@ These are the fixers' results, and were not run again.
 | Bug or limit | Why it has none |
 |---|---|
 | A server of an old release answers from its old epoch after `admin upgrade --force` | Seen with released programs, which the default tests lack |
-| A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. A test would depend on real time, and was not tried |
+| A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. Since [freshness certificates](freshness-certificates.md), it applies only to the absence of a hash |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
-| A rejected precondition makes the next command issue a cancellation | A tester's lead, not followed |
+| A rejected precondition makes the next command issue a cancellation | A tester's lead, not followed. [Fences](fences.md) have since replaced cancellations |
 | Some files answered 503 just after a restored voter had followed their lost history | Not reproduced: in 4 runs with a sole voter and a mirror, every read of 20 lost files succeeded for 60 s. A file that only restored servers held has no bytes, and would answer 503 |
 | Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |
 | Reads time out in the [soak](soak-after-fixes.md) | `make soak` shows it, and takes an hour and the whole machine |
@@ -58,7 +59,7 @@ A model that wrote none of the arguments read those behind the lost changes and 
 | `PinnedCopyMakesNoRoomForARepair` | Holds during the partition | The pin could end before it, while there is a quorum: voters would durably refuse a receipt whose file is certified, and a second `publish` would fetch another. That needs voters of one release. [The attempt](repair-stalls-on-full-disks.md#releasing-the-pin-of-a-certified-upload) without it let a save count a deleted copy |
 | `IsolatedServerServesARetiredFile`; the bytes of `LyingServerConfirmsAReplacedVersion` | Holds | Reads are promised without a quorum |
 | `VoterDeniesItsCommit` | **Does not hold** | The attempt with 2f + 1 denials ended the false 404, at a cost in availability. The argument takes a 404 for a read that must succeed, but a miss already gets 503 [after a restart without a quorum](emptied-voter-confirms-old-epoch.md#every-start). Left to try: 2f + 1, also for leases, or marking a 404 that has only f + 1 |
-| Both tests of a killed Python `get` | **Proves too little** | It shows that the copying process can be killed, but that need not be Python. A detached process could finish the copy of a complete download. A kill of both, or a power loss, would remain. `get` could also refuse such a file. **Since tried:** it is used [under a lock](python-get-bypasses-file-lock.md), and [corrupted a later download](python-get-writes-empty-file-in-place.md) without one |
+| Both tests of a killed Python `get` | **Proves too little** | It shows that the copying process can be killed, but that need not be Python. A detached process could finish the copy of a complete download. A kill of both, or a power loss, would remain. `get` could also refuse such a file. **Since tried:** the detached copy [corrupted a later download](python-orphan-copy-corrupts-next-get.md), also under a lock, and was reverted. Python now renames over a hard link, and refuses a locked file |
 | `RcloneOverHTTPSkipsAFileAfterAFailedHead`, the retired chunk over s3fs | Holds | The client decides without an answer from a server. The accounts of their source were not checked |
 
 The other lines claim no impossibility. One idea is not in their files: voters may refuse to sign what the rules accept, so the patterns of a

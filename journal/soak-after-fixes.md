@@ -29,11 +29,12 @@ machine, so its records were not checked.
 
 | Minutes | Failed reads of 480,000, outside the kill of all servers |
 |---|---|
-| 0 to 2 | 2,150 |
-| 2 to 4 | 10,522 |
-| 4 to 6 | 1,606 |
-| 6 to 8 | 212 |
-| 8 to 10 | None |
+| 0 to 2 | 1,275 |
+| 2 to 4 | 2,150 |
+| 4 to 6 | 10,522 |
+| 6 to 8 | 1,606 |
+| 8 to 10 | 212 |
+| 10 to 12 | None |
 
-No read was wrong. The recorders saw no new epoch for about 150 s after the restart, and for 96 s after the first partition healed, each time with a bulk publish waiting. That was not traced.
+No read was wrong. The recorders saw no new epoch for about 150 s after the restart, and for 96 s after the first partition healed, each time with a bulk publish waiting. That was not traced then; [later runs](saving-resumes-with-the-quorum.md) showed four causes.
 A profile of the servers had no dominant function.

@@ -47,27 +47,25 @@ func listExpectedFailures(t *testing.T) (testNames []string) {
 	return testNames
 }
 
-func TestReadmeListsExactlyTheExpectedFailures(t *testing.T) {
-	readme, err := fs.ReadFile(repositoryDirectory, "README.md")
-	_, section, hasSection := strings.Cut(string(readme), "\n## Known issues\n")
-	if err != nil || !hasSection {
-		t.Fatalf("README.md: hasSection=%t err=%v", hasSection, err)
+func TestPageOfKnownIssuesListsExactlyTheExpectedFailures(t *testing.T) {
+	page, err := fs.ReadFile(repositoryDirectory, knownissue.PagePath)
+	if err != nil {
+		t.Fatal(err)
 	}
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed, marked := listCapturedNames(listedTestPattern, section), listExpectedFailures(t)
-	for line := range strings.Lines(section) {
+	listed, marked := listCapturedNames(listedTestPattern, string(page)), listExpectedFailures(t)
+	for line := range strings.Lines(string(page)) {
 		if strings.HasPrefix(line, "- ") && !listedTestPattern.MatchString(line) {
 			t.Errorf("the known issue %q names no test", line)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(marked, name) {
-			t.Errorf("README.md lists test=%s, which is not marked as expected to fail", name)
+			t.Errorf("%s lists test=%s, which is not marked as expected to fail", knownissue.PagePath, name)
 		}
 	}
 	for _, name := range marked {
 		if !slices.Contains(listed, name) {
-			t.Errorf("test=%s is expected to fail, but is not under \"Known issues\" in README.md", name)
+			t.Errorf("test=%s is expected to fail, but is not in %s", name, knownissue.PagePath)
 		}
 	}
 }
