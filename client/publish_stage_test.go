@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,23 +17,19 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
-// largeFileCount files with the paths of listLongFiles exceed one change set.
-const largeFileCount = 1000
+// largeFileCount files exceed one publication under the limits of startStagingMesh.
+const largeFileCount = 300
 
 var replaceDirectory = client.PublishOptions{Replace: true, Directory: "data", Delete: true}
 
-func formatLongPath(name string, index int) string {
-	return fmt.Sprintf("data/%s/%04d%s", name, index, strings.Repeat("-", 4000))
-}
-
-func listLongFiles(name string, start, end int) (files []client.SourceFile) {
+func listNumberedFiles(name string, start, end int) (files []client.SourceFile) {
 	for index := start; index < end; index++ {
-		files = append(files, newSourceFile(formatLongPath(name, index), storedText))
+		files = append(files, newSourceFile(fmt.Sprintf("data/%s/%04d", name, index), storedText))
 	}
 	return files
 }
 
-// stagingMesh is a writable mesh that records what its certified publications do.
+// stagingMesh is a writable mesh that records what its certified publications do. Its tests are not parallel, since it lowers global limits.
 type stagingMesh struct {
 	*apitest.Mesh
 	reader    *client.Client
@@ -47,6 +42,7 @@ type stagingMesh struct {
 
 func startStagingMesh(t *testing.T) *stagingMesh {
 	t.Helper()
+	t.Cleanup(client.LimitBatches(largeFileCount / 3))
 	staging, isRefused := &stagingMesh{}, map[[16]byte]bool{}
 	staging.Mesh, staging.reader, staging.publisher = startWritableMesh(t, func(mesh *apitest.Mesh, index int, change changeset.Change) protocol.ChangeResult {
 		body, _ := change.Files.Publication.DecodeUnverified()
@@ -82,7 +78,7 @@ func (m *stagingMesh) interruptPublish(t *testing.T, files []client.SourceFile) 
 func TestLargePublishAndRetireEachChangeOneEpoch(t *testing.T) {
 	mesh := startStagingMesh(t)
 	var reportedCount atomic.Int64
-	options, files := replaceDirectory, append(listLongFiles("new", 0, largeFileCount), newSourceFile("data/index", storedText))
+	options, files := replaceDirectory, append(listNumberedFiles("new", 0, largeFileCount), newSourceFile("data/index", storedText))
 	options.OnProgress = func(fileCount int, _ int64) { reportedCount.Add(int64(fileCount)) }
 	result, err := mesh.publisher.Publish(t.Context(), files, options)
 	if err != nil || mesh.manifestChangeCount.Load() != 1 || result.Files[largeFileCount].Action != client.ActionReplace || reportedCount.Load() != largeFileCount+1 {
@@ -106,9 +102,9 @@ func TestLargePublishAndRetireEachChangeOneEpoch(t *testing.T) {
 
 func TestRepeatedPublishStagesOnlyWhatItsSourceHasChanged(t *testing.T) {
 	mesh := startStagingMesh(t)
-	mesh.interruptPublish(t, listLongFiles("new", 0, largeFileCount+5))
+	mesh.interruptPublish(t, listNumberedFiles("new", 0, largeFileCount+5))
 	mesh.stagedCount.Store(0)
-	files := listLongFiles("new", 5, largeFileCount+10)
+	files := listNumberedFiles("new", 5, largeFileCount+10)
 	files = append(files[:20], files[21:]...)
 	files[0].ModifiedTime = time.Now()
 	result, err := mesh.publisher.Publish(t.Context(), files, replaceDirectory)
@@ -119,9 +115,9 @@ func TestRepeatedPublishStagesOnlyWhatItsSourceHasChanged(t *testing.T) {
 
 func TestPublishResumesAStageDespiteAnotherFirstFileAndOtherOptions(t *testing.T) {
 	mesh := startStagingMesh(t)
-	mesh.interruptPublish(t, listLongFiles("added", 1, largeFileCount))
+	mesh.interruptPublish(t, listNumberedFiles("added", 1, largeFileCount))
 	mesh.stagedCount.Store(0)
-	_, err := mesh.publisher.Publish(t.Context(), listLongFiles("added", 0, largeFileCount), client.PublishOptions{})
+	_, err := mesh.publisher.Publish(t.Context(), listNumberedFiles("added", 0, largeFileCount), client.PublishOptions{})
 	if header := mesh.Source.Current().Header; err != nil || mesh.stagedCount.Load() != 1 || header.FileCount != largeFileCount+4 || header.StagedCount != 0 {
 		t.Errorf("Publish = %v with stagedCount=%d header=%+v, expected 1, no deletion and no stage", err, mesh.stagedCount.Load(), header)
 	}
@@ -129,7 +125,7 @@ func TestPublishResumesAStageDespiteAnotherFirstFileAndOtherOptions(t *testing.T
 
 func TestStageIsListedAndDiscarded(t *testing.T) {
 	mesh := startStagingMesh(t)
-	mesh.interruptPublish(t, listLongFiles("new", 0, largeFileCount))
+	mesh.interruptPublish(t, listNumberedFiles("new", 0, largeFileCount))
 	stages, err := mesh.publisher.ListStages(t.Context())
 	if err != nil || len(stages) != 1 || stages[0].Name != "publish data/" || stages[0].OperationCount != largeFileCount+3 {
 		t.Fatalf("ListStages = %+v, %v, expected one stage with every operation", stages, err)
@@ -163,7 +159,7 @@ func TestCommitNeverMixesWithAnotherCommand(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			mesh := startStagingMesh(t)
 			mesh.beforeCommit.Store(new(func() bool { test.interfere(mesh); return true }))
-			_, err := mesh.publisher.Publish(t.Context(), listLongFiles("new", 0, largeFileCount), replaceDirectory)
+			_, err := mesh.publisher.Publish(t.Context(), listNumberedFiles("new", 0, largeFileCount), replaceDirectory)
 			expectedCount := map[error]uint64{nil: largeFileCount + 1, client.ErrConflict: 5}[test.expected]
 			if actual := mesh.Source.Current().Header.FileCount; !errors.Is(err, test.expected) || actual != expectedCount {
 				t.Errorf("Publish = %.300v with fileCount=%d, expected %v and %d", err, actual, test.expected, expectedCount)
@@ -176,7 +172,7 @@ func TestOneOfTwoConcurrentLargeCommandsWithOneKeyIsSaved(t *testing.T) {
 	mesh, results := startStagingMesh(t), make(chan error)
 	for _, name := range []string{"first", "second"} {
 		go func() {
-			_, err := mesh.publisher.Publish(t.Context(), listLongFiles(name, 0, largeFileCount), replaceDirectory)
+			_, err := mesh.publisher.Publish(t.Context(), listNumberedFiles(name, 0, largeFileCount), replaceDirectory)
 			results <- err
 		}()
 	}
@@ -189,7 +185,7 @@ func TestOneOfTwoConcurrentLargeCommandsWithOneKeyIsSaved(t *testing.T) {
 func TestIncrementalPublishAddsInBatchesAndUpdatesInTheLastEpoch(t *testing.T) {
 	mesh, options := startStagingMesh(t), replaceDirectory
 	options.Incremental = true
-	files := append(listLongFiles("added", 0, largeFileCount), newSourceFile("data/index", storedText), newSourceFile("data/new/part", storedText), newSourceFile("data/old", storedText))
+	files := append(listNumberedFiles("added", 0, largeFileCount), newSourceFile("data/index", storedText), newSourceFile("data/new/part", storedText), newSourceFile("data/old", storedText))
 	result, err := mesh.publisher.Publish(t.Context(), files, options)
 	if err != nil || mesh.stagedCount.Load() != 0 || mesh.manifestChangeCount.Load() < 3 || result.AddedCount != largeFileCount+2 {
 		t.Fatalf("Publish = %v with addedCount=%d manifestChangeCount=%d, expected several changes and no stage", err, result.AddedCount, mesh.manifestChangeCount.Load())

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -21,6 +22,15 @@ type fileStamp struct {
 	_              struct{} `cbor:",toarray"`
 	Identity       uint64
 	ChangeUnixNano int64
+}
+
+// readStamp is safe beside a Close of file, which ends a cancelled read.
+func readStamp(file *os.File) (stamp fileStamp, stampErr error) {
+	connection, err := file.SyscallConn()
+	if err == nil {
+		err = connection.Control(func(descriptor uintptr) { stamp, stampErr = readDescriptorStamp(descriptor) })
+	}
+	return stamp, cmp.Or(err, stampErr)
 }
 
 // rewriteDetector compares a file with its first read. Only the bytes decide, since a new link or

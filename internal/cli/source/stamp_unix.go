@@ -3,13 +3,11 @@
 package source
 
 import (
-	"os"
-
 	"golang.org/x/sys/unix"
 )
 
-func readStamp(file *os.File) (fileStamp, error) {
+func readDescriptorStamp(descriptor uintptr) (fileStamp, error) {
 	var status unix.Stat_t
-	err := unix.Fstat(int(file.Fd()), &status)
+	err := unix.Fstat(int(descriptor), &status)
 	return fileStamp{Identity: status.Ino, ChangeUnixNano: status.Ctim.Nano()}, err
 }

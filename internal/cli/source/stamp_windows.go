@@ -1,7 +1,6 @@
 package source
 
 import (
-	"os"
 	"unsafe"
 
 	"golang.org/x/sys/windows"
@@ -14,8 +13,8 @@ type basicInfo struct {
 	attributes, _                     uint32
 }
 
-func readStamp(file *os.File) (fileStamp, error) {
+func readDescriptorStamp(descriptor uintptr) (fileStamp, error) {
 	var info basicInfo
-	err := windows.GetFileInformationByHandleEx(windows.Handle(file.Fd()), windows.FileBasicInfo, (*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)))
+	err := windows.GetFileInformationByHandleEx(windows.Handle(descriptor), windows.FileBasicInfo, (*byte)(unsafe.Pointer(&info)), uint32(unsafe.Sizeof(info)))
 	return fileStamp{Identity: info.creationTime, ChangeUnixNano: info.changeTime.Nanoseconds()}, err
 }
