@@ -65,6 +65,11 @@ type Options struct {
 	// OnUnconfirmed, if set, is called when reads begin to use an epoch that no freshness certificate
 	// covers. It must not block.
 	OnUnconfirmed func(Epoch)
+	// SearchesBeforeMark makes a lookup ask up to 8 further servers for a freshness certificate, for up to 2 s, before it
+	// returns the first unconfirmed file since the last certificate. A server that is cut off then gives no old version
+	// while others have a certificate. It is off because each new client of a mesh without a quorum would send those requests.
+	// Set it, as the mirrormesh program does, unless the caller acts on [File.IsUnconfirmed]. See journal/regressions-of-format-4.md.
+	SearchesBeforeMark bool
 	// NoWait makes every change return at its certificate. Without it, the call waits up to 4 s longer, until no
 	// reader can get an unmarked answer from before the change. This client reads its own changes either way.
 	NoWait bool
@@ -94,6 +99,8 @@ type Client struct {
 	discovery  discovery
 	// lookups holds the queries that reads share, by the hash of the page or the file that they lack, or certificateKey.
 	lookups flightGroup
+	// searchesBeforeMark is [Options.SearchesBeforeMark].
+	searchesBeforeMark bool
 
 	// lifetime ends with Close, which then waits for background.
 	lifetime   context.Context
@@ -145,6 +152,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 	})
 	c.servers, c.locator.client, c.locator.lookupSlots = servers, c, semaphore.NewWeighted(maxCandidateLookupCount)
 	c.freshness.client, c.freshness.onUnconfirmed = c, options.OnUnconfirmed
+	c.searchesBeforeMark = options.SearchesBeforeMark
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }

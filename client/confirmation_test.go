@@ -97,6 +97,39 @@ func TestNewReaderPassesAnIsolatedServerUnlessItsBytesAreMarked(t *testing.T) {
 	}
 }
 
+func TestNewReaderPrefersAConfirmedAnswerToAnIsolatedServer(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	firstEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("old"), "retired": []byte("withdrawn")})
+	isolateServers(mesh.Servers[0])
+	mesh.Publish(map[string][]byte{"replaced": []byte("new")})
+	mesh.Source.Retire("obsolete", "retired")
+	open := func() *client.Client {
+		return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL, SearchesBeforeMark: true})
+	}
+	delayAnswers(mesh.Servers[1:]...)
+	checkMarkedRead(t, open(), "replaced", "new", false)
+	_ = checkReadError(t, open(), "retired", client.ErrRetired)
+	_ = checkReadError(t, open(), "blake3:"+content.DescribeBytes([]byte("withdrawn")).ID.String(), client.ErrRetired)
+	if _, err := open().Read(t.Context(), "retired", client.ReadOptions{Epoch: firstEpoch}, io.Discard); !errors.Is(err, client.ErrRetired) {
+		t.Errorf("Read in epoch=%d: err=%v, expected ErrRetired", firstEpoch, err)
+	}
+}
+
+func TestSearchBeforeAMarkKeepsTheBytesOfAMeshWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(map[string][]byte{"file": []byte("data")})
+	isolateServers(mesh.Servers...)
+	lookupCount := countQueries(mesh.Servers, func(query protocol.Query) bool { return len(query.Paths) > 0 })
+	reader := openReader(t, mesh, client.Options{SearchesBeforeMark: true})
+	reader.DisableReadHedging()
+	checkMarkedRead(t, reader, "file", "data", true)
+	if actual := lookupCount.Load(); actual != 1 {
+		t.Errorf("lookupCount=%d, expected 1", actual)
+	}
+}
+
 func TestIsolatedHolderDoesNotConfirmACachedPath(t *testing.T) {
 	t.Parallel()
 	mesh := apitest.Start(t, 4)

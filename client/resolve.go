@@ -98,7 +98,7 @@ type resolution struct {
 }
 
 // resolveRemotely sends one query. Only an answer that would end in an error leads to further ones:
-// a search if it has no certificate, and a poll if it denies a digest.
+// a search if it has no certificate, and a poll if it denies a digest. [Options.SearchesBeforeMark] adds a search.
 func (c *Client) resolveRemotely(ctx context.Context, request lookup) (resolution, error) {
 	target := request.target
 	if target.path == "" {
@@ -111,7 +111,8 @@ func (c *Client) resolveRemotely(ctx context.Context, request lookup) (resolutio
 	isDecided := func() bool {
 		return err != nil || (request.epoch == 0 && isReadable(target, result)) || (request.epoch != 0 && request.epoch <= result.header.Epoch)
 	}
-	if !isDecided() && !result.isFresh && c.freshness.searchCertificate(ctx) {
+	needsCertificate := !isDecided() || (err == nil && c.searchesBeforeMark && !c.freshness.isMarked())
+	if needsCertificate && !result.isFresh && c.freshness.searchCertificate(ctx) {
 		result, err = c.sendLookup(ctx, request)
 	}
 	if !isDecided() && result.isFresh && target.path == "" {

@@ -40,7 +40,10 @@ func (g *globalOptions) openClient(diagnostics io.Writer) (*client.Client, error
 	if err != nil {
 		return nil, err
 	}
-	options := client.Options{ServerURL: g.serverURL, StateDirectory: findCacheDirectory(), BusyTimeout: busyTimeout, CacheBytes: g.manifestCacheBytes, NoWait: g.noWait}
+	options := client.Options{
+		ServerURL: g.serverURL, StateDirectory: findCacheDirectory(), BusyTimeout: busyTimeout, CacheBytes: g.manifestCacheBytes,
+		NoWait: g.noWait, SearchesBeforeMark: true,
+	}
 	options.OnUnconfirmed = func(epoch client.Epoch) {
 		printLine(diagnostics, "warning: epoch %d is unconfirmed: every server that answers is cut off from the voters, so a later epoch may exist", epoch.Number)
 	}
