@@ -33,6 +33,15 @@ type entry struct {
 	deadline time.Duration
 }
 
+// Lock is a header that the voter has locked.
+type Lock struct {
+	Epoch         uint64
+	ChangesVoters bool
+	// IsSoleSigner means that this voter's statement is a certificate by itself. No voter may then lie, and one
+	// that is cut off after its commit would otherwise deny the certified epoch for as long as that lasts.
+	IsSoleSigner bool
+}
+
 // State is one process of one voter. It is not safe for concurrent use.
 type State struct {
 	// entries is in ascending order of epoch, and ends with the newest verified one.
@@ -41,10 +50,10 @@ type State struct {
 	horizon time.Duration
 	// minEpoch is the earliest epoch that may be signed.
 	minEpoch uint64
-	// lockedEpoch is that of the newest lock.
-	lockedEpoch       uint64
-	lockChangesVoters bool
-	hasRestarted      bool
+	// lock is the newest lock, and lockedAt the time of the first in its epoch.
+	lock         Lock
+	lockedAt     time.Duration
+	hasRestarted bool
 	// advancedAt is when the newest epoch was verified, and acknowledgedEpoch the highest argument of Acknowledge.
 	advancedAt        time.Duration
 	acknowledgedEpoch uint64
@@ -84,8 +93,11 @@ func (s *State) Advance(now time.Duration, epoch uint64, changesVoters bool, slo
 }
 
 // Lock records a lock, before the voter sends its commit.
-func (s *State) Lock(epoch uint64, changesVoters bool) {
-	s.lockedEpoch, s.lockChangesVoters = epoch, changesVoters
+func (s *State) Lock(now time.Duration, lock Lock) {
+	if lock.Epoch != s.lock.Epoch {
+		s.lockedAt = now
+	}
+	s.lock = lock
 }
 
 // BeginRestart stops signing until [State.FinishRestart].
@@ -94,17 +106,17 @@ func (s *State) BeginRestart() { s.hasRestarted = false }
 // FinishRestart records that a quorum was deciding epoch, after any lock of theirs was passed to
 // [State.Lock]. An earlier process may have acknowledged that epoch only if there is such a lock.
 func (s *State) FinishRestart(epoch uint64) {
-	s.hasRestarted, s.minEpoch = true, max(s.minEpoch, epoch-1, min(epoch, s.lockedEpoch))
+	s.hasRestarted, s.minEpoch = true, max(s.minEpoch, epoch-1, min(epoch, s.lock.Epoch))
 }
 
 // Sign records a statement for epoch that expires remaining after now, or returns the rule that forbids it.
-// Only a lock that changes the voters stops statements, so a hidden certificate does not mark reads.
+// Where a voter may lie, only a lock that changes the voters stops statements, so a hidden certificate does not mark reads.
 func (s *State) Sign(now time.Duration, epoch uint64, remaining time.Duration) error {
 	if remaining <= 0 || remaining > freshness.Lifetime {
 		return ErrExpiry
 	}
 	deadline, isSuperseded := s.findDeadline(epoch + 1)
-	if err := s.checkEpoch(epoch, isSuperseded && now+remaining > deadline); err != nil {
+	if err := s.checkEpoch(epoch, now+remaining, isSuperseded && now+remaining > deadline); err != nil {
 		return err
 	}
 	s.horizon = max(s.horizon, now+remaining)
@@ -116,18 +128,19 @@ func (s *State) Sign(now time.Duration, epoch uint64, remaining time.Duration) e
 func (s *State) SignInstant(now time.Duration, epoch uint64) error {
 	deadline, isSuperseded := s.findDeadline(epoch + 1)
 	isRecentParent := epoch+1 == s.GetEpoch() && epoch >= s.acknowledgedEpoch && now <= s.advancedAt+freshness.ClockMargin
-	return s.checkEpoch(epoch, isSuperseded && now > deadline && !isRecentParent)
+	return s.checkEpoch(epoch, now, isSuperseded && now > deadline && !isRecentParent)
 }
 
-func (s *State) checkEpoch(epoch uint64, isPastDeadline bool) error {
+func (s *State) checkEpoch(epoch uint64, expiry time.Duration, isPastDeadline bool) error {
+	isLocked := epoch < s.lock.Epoch && (s.lock.ChangesVoters || (s.lock.IsSoleSigner && expiry > s.lockedAt+freshness.MaxWait))
 	switch {
 	case epoch > s.GetEpoch():
 		return ErrUnverified
-	case isPastDeadline || epoch < min(s.minEpoch, s.GetEpoch()):
+	case isPastDeadline || (epoch < s.GetEpoch() && (epoch < s.minEpoch || isLocked)):
 		return ErrSuperseded
 	case !s.hasRestarted:
 		return ErrRestarting
-	case epoch < s.minEpoch || (s.lockChangesVoters && epoch < s.lockedEpoch):
+	case epoch < s.minEpoch || isLocked:
 		return ErrLocked
 	default:
 		return nil

@@ -177,6 +177,9 @@ func (w *world) lockProposal() {
 	}
 	if w.countWithLiars(parent.voters, w.proposal.lockers) >= membership.QuorumSize(w.voterCount) {
 		w.record("epoch=%d is certified, with voters=%b", w.proposal.epoch, w.proposal.voters)
+		if w.proposal.voters != parent.voters { // Its command collects no acknowledgement.
+			w.returnedAt[w.proposal.epoch] = w.now + freshness.MaxWait
+		}
 		w.chain, w.proposal = append(w.chain, w.proposal), nil
 	}
 }
@@ -184,7 +187,10 @@ func (w *world) lockProposal() {
 func (w *world) lockHeader(index int, locked *header) {
 	w.record("server=%d locks epoch=%d", index, locked.epoch)
 	w.servers[index].lock = locked
-	w.servers[index].rules.Lock(locked.epoch, locked.voters != w.chain[locked.epoch-1].voters && w.mutation != ignoresLock)
+	w.servers[index].rules.Lock(w.now, deadline.Lock{
+		Epoch: locked.epoch, IsSoleSigner: freshness.CountRequiredShares(w.voterCount) == 1,
+		ChangesVoters: locked.voters != w.chain[locked.epoch-1].voters && w.mutation != ignoresLock,
+	})
 }
 
 func (w *world) advanceServer(index int, epoch uint64) {
