@@ -24,7 +24,7 @@ func (c *Client) waitUntilVisible(ctx context.Context, epoch uint64) error {
 	collectContext, cancel := context.WithTimeout(ctx, defaultCertifyTimeout)
 	defer cancel()
 	for retryCount := 0; ; retryCount++ {
-		wait, err := c.collectWaits(collectContext, epoch)
+		wait, err := c.fetchWait(collectContext, epoch)
 		if err == nil {
 			return wakeup.Sleep(ctx, wait)
 		}
@@ -39,9 +39,16 @@ func (c *Client) waitUntilVisible(ctx context.Context, epoch uint64) error {
 	}
 }
 
-// collectWaits returns the longest wait that a quorum of voters has signed for epoch. One server collects them.
-func (c *Client) collectWaits(ctx context.Context, epoch uint64) (time.Duration, error) {
-	pending := c.prepareQuery(protocol.Query{WithWaits: true}, c.checkpoint(), nil)
+// fetchWait returns the longest wait that a quorum of voters has signed for epoch. One server collects them.
+//
+// A change of voters needs none, and the new voters may lack a quorum until a server restarts with its new key.
+// A quorum of the former voters stopped signing earlier epochs when it locked that change.
+func (c *Client) fetchWait(ctx context.Context, epoch uint64) (time.Duration, error) {
+	checkpoint := c.checkpoint()
+	if checkpoint.Header.ChangesVoters() {
+		return freshness.MaxWait, nil
+	}
+	pending := c.prepareQuery(protocol.Query{WithWaits: true}, checkpoint, nil)
 	return askFirst(ctx, c, askPlan{expectedDuration: waitsServiceTime}, func(ctx context.Context, target *server) (time.Duration, error) {
 		result, err := c.sendQuery(ctx, target, pending)
 		if err != nil {

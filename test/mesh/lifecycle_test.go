@@ -154,3 +154,28 @@ func TestARotatedKeyLosesItsPowerAndTheNewOneHasIt(t *testing.T) {
 	mesh.publish("after", 10, dataset.MixedSizes)
 	mesh.requireSavedFiles()
 }
+
+// The new voters have no quorum until the server restarts, which the manual does only after the command has succeeded.
+func TestKeyRotationOfAVoterSucceedsWhileAnotherIsDown(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	state := mesh.State()
+	voter := state.Servers[1]
+	directory := mesh.writeTree(map[string][]byte{"operator": state.Topology.DeriveKey("operator/" + voter.Operator).EncodePEM()})
+	serverFile := filepath.Join(directory, "server")
+	serverKey := string(bytes.TrimSpace(mesh.run("keygen", serverFile)))
+	mesh.require(mesh.Kill("server-003"))
+	mesh.run("server", "rotate-key", voter.Name, serverKey, "--key", filepath.Join(directory, "operator"), "--yes")
+	encodedKey, err := os.ReadFile(serverFile)
+	mesh.require(errors.Join(err, mesh.Stop(voter.Name), os.WriteFile(voter.KeyFile, encodedKey, 0o600), mesh.Start(voter.Name)))
+	mesh.publish("after", 1, dataset.FixedSize(100))
+}
+
+func TestGetPassesAServerThatIsCutOff(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	file, state := mesh.publishAndWait("retired", 1, dataset.FixedSize(100))[0], mesh.State()
+	mesh.files = nil
+	mesh.require(mesh.Partition("server-003"))
+	mesh.run("retire", file.Path, "--key", state.PublisherKey, "--reason", "obsolete", "--yes")
+	mesh.require(os.RemoveAll(filepath.Join(mesh.Directory(), "client-cache"))) // A new reader does not know the later epoch.
+	mesh.requireExitCode(4, "obsolete", "get", file.Path, "-o", "-", "--server", state.Servers[3].PublicURL)
+}
