@@ -105,13 +105,16 @@ func (c *Client) resolveRemotely(ctx context.Context, request lookup) (resolutio
 		request.epoch = 0
 	}
 	result, err := c.sendLookup(ctx, request)
-	if request.onAnswer != nil {
-		request.onAnswer()
-	}
 	isDecided := func() bool {
 		return err != nil || (request.epoch == 0 && isReadable(target, result)) || (request.epoch != 0 && request.epoch <= result.header.Epoch)
 	}
 	needsCertificate := !isDecided() || (err == nil && c.searchesBeforeMark && !c.freshness.isMarked())
+	if err == nil && !needsCertificate && !result.isFresh {
+		c.freshness.recordMark() // The reads that wait for this answer would otherwise each send a lookup.
+	}
+	if request.onAnswer != nil {
+		request.onAnswer()
+	}
 	if needsCertificate && !result.isFresh && c.freshness.searchCertificate(ctx) {
 		result, err = c.sendLookup(ctx, request)
 	}

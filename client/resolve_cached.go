@@ -46,11 +46,15 @@ func (c *Client) resolveWithCache(ctx context.Context, request lookup) (resoluti
 			return c.resolveRemotely(ctx, request)
 		}
 		done, finish := c.lookups.join(key)
-		if finish != nil {
+		switch {
+		case finish == nil:
+			waitForTask(ctx, done)
+		case mode == renewal.Expired && c.freshness.startRead(startedAt) != mode: // Another read's query has just ended.
+			finish()
+		default:
 			request.onAnswer = finish
 			return c.resolveRemotely(ctx, request)
 		}
-		waitForTask(ctx, done)
 	}
 }
 
