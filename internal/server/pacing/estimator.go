@@ -24,6 +24,8 @@ const (
 	// A first estimate needs confirmationCount saturated samples in a row. A burst of inbound bytes, or a
 	// pause of the process, looks like saturation for a shorter time.
 	confirmationCount = 4
+	// The peak rate is the highest mean of meanSampleCount consecutive samples among the last historySampleCount.
+	meanSampleCount, historySampleCount = 4, 16
 	// minCapacity, in bytes per second, keeps an outage from stopping all responses afterwards.
 	minCapacity = 128 << 10
 )
@@ -36,15 +38,39 @@ type Sample struct {
 	BacklogBytes int64
 }
 
-func (s Sample) hasBacklog() bool {
-	return float64(s.BacklogBytes) >= max(s.DeliveredBytesPerSecond*minBacklogDuration.Seconds(), minBacklogBytes)
+// hasBacklog reports whether a link of bytesPerSecond has more bytes queued than a network path holds.
+func (s Sample) hasBacklog(bytesPerSecond float64) bool {
+	return float64(s.BacklogBytes) >= max(bytesPerSecond*minBacklogDuration.Seconds(), minBacklogBytes)
+}
+
+// deliveryHistory holds the delivery rates of the last samples, oldest first.
+type deliveryHistory [historySampleCount]float64
+
+func (h *deliveryHistory) addRate(bytesPerSecond float64) {
+	copy(h[:], h[1:])
+	h[len(h)-1] = bytesPerSecond
+}
+
+// computePeakRate returns the highest rate that the link has delivered. A stall of the server, the path or
+// the readers lowers single samples, and pacing lowers them all, but neither lowers the link's capacity.
+func (h *deliveryHistory) computePeakRate() (peakRate float64) {
+	sum := 0.0
+	for index, rate := range h {
+		sum += rate
+		if index >= meanSampleCount {
+			sum -= h[index-meanSampleCount]
+		}
+		peakRate = max(peakRate, sum/meanSampleCount)
+	}
+	return peakRate
 }
 
 // Estimator finds the capacity of a link whose rate is unknown or overstated. The link is
 // saturated when public sockets have a backlog and round trips to peers are delayed as well:
 // readers on slow links cause only the first, and other traffic only the second. The delivery
-// rate of a saturated link is its capacity. The zero value has no estimate.
+// rate of a saturated link is its capacity, unless the link has recently delivered more. The zero value has no estimate.
 type Estimator struct {
+	history        deliveryHistory
 	capacity       float64
 	saturatedAt    time.Time
 	isDraining     bool
@@ -61,11 +87,12 @@ func (e *Estimator) IsBacklogged(now time.Time, sample Sample) bool {
 	if math.Abs(sample.DeliveredBytesPerSecond-rate) < pacingTolerance*rate {
 		return false
 	}
-	return sample.hasBacklog()
+	return sample.hasBacklog(max(sample.DeliveredBytesPerSecond, e.history.computePeakRate()))
 }
 
 // Observe applies sample. isSaturated means that IsBacklogged held and most peers were delayed.
 func (e *Estimator) Observe(now time.Time, sample Sample, isSaturated bool) {
+	e.history.addRate(sample.DeliveredBytesPerSecond)
 	e.saturatedCount++
 	if !isSaturated {
 		e.saturatedCount = 0
@@ -77,7 +104,7 @@ func (e *Estimator) Observe(now time.Time, sample Sample, isSaturated bool) {
 			// Acknowledgements arrive in bursts while lost packets are recovered.
 			capacity = (capacity + e.capacity) / 2
 		}
-		e.capacity = capacity
+		e.capacity = max(capacity, e.history.computePeakRate())
 		e.saturatedAt = now
 	}
 	e.isDraining = isSaturated
@@ -89,12 +116,12 @@ func (e *Estimator) updateProbe(sample Sample, isSaturated bool) {
 	e.unsaturatedCount++
 	switch {
 	case !isSaturated && e.gain == startupGain && sample.DeliveredBytesPerSecond > (1-pacingTolerance)*startupGain*e.capacity:
-		*e = Estimator{}
+		*e = Estimator{history: e.history}
 	case !isSaturated && e.gain > 0 && sample.DeliveredBytesPerSecond > (1+pacingTolerance)*e.capacity:
 		e.capacity, e.gain = sample.DeliveredBytesPerSecond, startupGain
 	case isSaturated || e.gain > 0:
 		e.gain, e.unsaturatedCount = 0, 0
-	case e.unsaturatedCount >= backloggedProbeSpacing || (e.unsaturatedCount >= probeSpacing && !sample.hasBacklog()):
+	case e.unsaturatedCount >= backloggedProbeSpacing || (e.unsaturatedCount >= probeSpacing && !sample.hasBacklog(sample.DeliveredBytesPerSecond)):
 		e.gain = probeGain
 	}
 }

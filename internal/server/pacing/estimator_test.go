@@ -112,3 +112,46 @@ func TestEstimateRisesWithinTwoSecondsOfASlowPath(t *testing.T) {
 		}
 	}
 }
+
+// The processes stall in every third sample, as on a machine without idle CPU, and the peers are always delayed.
+func TestStallsDoNotLowerTheEstimateBelowTheDeliveredRate(t *testing.T) {
+	const demand, backlogBytes = 20e6, 5 << 20
+	var estimator Estimator
+	now, lowestRate := time.Unix(1000, 0), demand
+	for index := range 60 * samplesPerSecond {
+		delivered := demand
+		if rate := estimator.Rate(now); rate > 0 {
+			delivered = min(demand, float64(rate))
+			lowestRate = min(lowestRate, delivered)
+		}
+		if index%3 == 2 {
+			delivered /= 20
+		}
+		now = now.Add(time.Second / samplesPerSecond)
+		sample := Sample{DeliveredBytesPerSecond: delivered, BacklogBytes: min(int64(delivered), backlogBytes)}
+		if index < 2*confirmationCount {
+			sample.BacklogBytes = backlogBytes
+		}
+		estimator.Observe(now, sample, estimator.IsBacklogged(now, sample) && (index < 2*confirmationCount || index%3 == 2))
+	}
+	if lowestRate < demand/4 {
+		t.Errorf("lowestRate=%.0f, expected at least a quarter of demand=%.0f", lowestRate, demand)
+	}
+}
+
+func TestEstimateFollowsALinkThatBecomesSlower(t *testing.T) {
+	const fastCapacity, slowCapacity = 100e6, 2e6
+	var estimator Estimator
+	now := time.Unix(1000, 0)
+	for index := range historySampleCount + 6*samplesPerSecond {
+		sample := Sample{DeliveredBytesPerSecond: fastCapacity}
+		if index >= historySampleCount {
+			sample = Sample{DeliveredBytesPerSecond: slowCapacity, BacklogBytes: slowCapacity}
+		}
+		now = now.Add(time.Second / samplesPerSecond)
+		estimator.Observe(now, sample, estimator.IsBacklogged(now, sample))
+	}
+	if actual := estimator.Rate(now); actual == 0 || actual > slowCapacity {
+		t.Errorf("Rate = %d after 6 s, expected an estimate of at most slowCapacity=%.0f", actual, slowCapacity)
+	}
+}
