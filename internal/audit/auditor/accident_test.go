@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -195,7 +196,7 @@ func TestProcessContinuesAfterAnotherCopyOfItsKeyHasStopped(t *testing.T) {
 		m.broadcast(original, true, func(peer *fakeGossip) { peer.receive(verified) })
 		time.Sleep(3 * time.Minute)
 		m.keepState(30*time.Second, audit.Verified, 0)
-		if isClosed(original.service.Superseded()) {
+		if wakeup.IsClosed(original.service.Superseded()) {
 			m.t.Error("the only live process stopped signing")
 		}
 	})

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -102,7 +103,7 @@ func (s *Service) observeOwnKey(statement *attestation.Statement) {
 	a.duplicate, a.duplicateSeenAt = statement, now
 	s.requestAttestation(urgencyFlood, now)
 	reply := statement.Duplicate
-	if reply == nil || reply.Incarnation != s.incarnation || reply.Sequence < a.nonceSequence || isClosed(s.superseded) {
+	if reply == nil || reply.Incarnation != s.incarnation || reply.Sequence < a.nonceSequence || wakeup.IsClosed(s.superseded) {
 		return
 	}
 	if reply.FirstSequence > a.firstSequence || (reply.FirstSequence == a.firstSequence && bytes.Compare(statement.Incarnation[:], s.incarnation[:]) > 0) {
@@ -115,7 +116,7 @@ func (s *Service) observeOwnKey(statement *attestation.Statement) {
 // was resumed from the same memory snapshot. Two attestations with one sequence would be evidence.
 func (s *Service) stopIfCloned() {
 	latest, found := s.config.Gossip.Latest(s.key)
-	if !found || s.attester.last == nil || isClosed(s.superseded) {
+	if !found || s.attester.last == nil || wakeup.IsClosed(s.superseded) {
 		return
 	}
 	if statement := latest.Statement(); statement.Incarnation == s.incarnation && statement.Sequence > s.attester.last.Sequence {

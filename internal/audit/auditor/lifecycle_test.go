@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -53,14 +54,14 @@ func TestOlderOfTwoLiveProcessesStopsSigning(t *testing.T) {
 		older := m.servers[0]
 		newer := m.startServer(0)
 		m.waitUntil(30*time.Second, func() error {
-			if !isClosed(older.service.Superseded()) {
+			if !wakeup.IsClosed(older.service.Superseded()) {
 				return fmt.Errorf("the older process still signs")
 			}
 			return nil
 		})
 		time.Sleep(2 * time.Minute)
 		m.keepState(time.Minute, audit.Verified, 0)
-		if isClosed(newer.service.Superseded()) || older.service.canSign.Load() || m.lossCount.Load() != 0 {
+		if wakeup.IsClosed(newer.service.Superseded()) || older.service.canSign.Load() || m.lossCount.Load() != 0 {
 			m.t.Error("expected only the newer process to sign, and no loss")
 		}
 	})

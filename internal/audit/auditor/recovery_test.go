@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -166,7 +167,7 @@ func TestProcessStopsSigningWhenItsMemoryWasCloned(t *testing.T) {
 		cloned.Sequence++
 		resumed.gossip.receive(resumed.signAttestation(cloned))
 		time.Sleep(time.Minute)
-		if latest, _ = resumed.gossip.Latest(resumed.service.key); latest.Statement().Sequence != cloned.Sequence || !isClosed(resumed.service.Superseded()) {
+		if latest, _ = resumed.gossip.Latest(resumed.service.key); latest.Statement().Sequence != cloned.Sequence || !wakeup.IsClosed(resumed.service.Superseded()) {
 			m.t.Errorf("sequence=%d, expected the clone's %d and a superseded process", latest.Statement().Sequence, cloned.Sequence)
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/delivery"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -143,7 +144,7 @@ func (s *Service) step(ctx context.Context) {
 	events := s.inbox.take()
 	snapshot, now := s.Snapshot(), time.Now()
 	own := snapshot.Find(s.key)
-	isStarted := isClosed(s.config.Gossip.Synced()) && (s.config.Ready == nil || isClosed(s.config.Ready))
+	isStarted := wakeup.IsClosed(s.config.Gossip.Synced()) && (s.config.Ready == nil || wakeup.IsClosed(s.config.Ready))
 	isActive := own != nil && snapshot.Members.Servers[own.Index].State == membership.ServerActive && own.State != audit.Excluded
 	if events.duplicate != nil {
 		s.observeOwnKey(events.duplicate)
@@ -153,7 +154,7 @@ func (s *Service) step(ctx context.Context) {
 	for _, complete := range events.completions {
 		complete(now)
 	}
-	canSign := isStarted && isActive && !isClosed(s.superseded)
+	canSign := isStarted && isActive && !wakeup.IsClosed(s.superseded)
 	s.canSign.Store(canSign)
 	if !canSign {
 		s.needsScrub.Store(false)
@@ -169,13 +170,4 @@ func (s *Service) step(ctx context.Context) {
 	s.writeFailures(ctx, now)
 	s.writeChallenges(ctx, now)
 	s.writeUnverified(ctx, own, now)
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
 }

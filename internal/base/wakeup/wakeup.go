@@ -27,3 +27,13 @@ func Signal(channel chan<- struct{}) {
 	default:
 	}
 }
+
+// IsClosed reports whether channel, which carries no values, has been closed.
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

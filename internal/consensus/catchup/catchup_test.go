@@ -147,7 +147,7 @@ func TestIsolatedServerIsReadyUnlessItIsEmpty(t *testing.T) {
 	sole := joinServer(t, newMesh(t), 0, ledgertest.Open(t, membershiptest.New(1, 1)), nil).start(t)
 	sole.waitUntilReady(t)
 	old.waitUntilReady(t)
-	if empty.isReady() {
+	if wakeup.IsClosed(empty.Ready()) {
 		t.Error("an empty server without peers is ready")
 	}
 	if oldErr, soleErr := old.Refresh(t.Context()), sole.Refresh(t.Context()); !errors.Is(oldErr, ErrNoPeer) || soleErr != nil {
@@ -273,12 +273,12 @@ func TestUnprovableClaimsAreRateLimitedAndDoNotBlockReadiness(t *testing.T) {
 	})
 	joinServer(t, mesh, 2, source, nil)
 	s := joinServer(t, mesh, 1, ledgertest.Open(t, archive), nil).start(t)
-	for deadline := time.Now().Add(testTimeout); !s.isReady() && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !wakeup.IsClosed(s.Ready()) && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		s.Notify(liar.self, 1<<40)
 	}
 	s.waitUntilEqual(t, source)
-	if !s.isReady() || attemptCount.Load() > 15 {
-		t.Errorf("isReady=%t attemptCount=%d, expected true and at most 15", s.isReady(), attemptCount.Load())
+	if !wakeup.IsClosed(s.Ready()) || attemptCount.Load() > 15 {
+		t.Errorf("isReady=%t attemptCount=%d, expected true and at most 15", wakeup.IsClosed(s.Ready()), attemptCount.Load())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -105,7 +106,7 @@ func callPeer[Response any](ctx context.Context, s *Service, peer signing.Public
 
 func (s *Service) getStatus() status {
 	state := s.ledger.Current()
-	return status{Epoch: state.Header.Epoch, IsReady: s.isReady(), HeaderHash: &state.HeaderHash}
+	return status{Epoch: state.Header.Epoch, IsReady: wakeup.IsClosed(s.ready), HeaderHash: &state.HeaderHash}
 }
 
 func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessage], err error) {

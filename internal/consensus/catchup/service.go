@@ -41,7 +41,7 @@ type Config struct {
 	// Halts outlasts the service.
 	Halts *HaltStore
 	// Prepare runs once the ledger has caught up, and restores whatever else answers depend on.
-	// [Service.Ready] is closed after it.
+	// [Service.CaughtUp] and [Service.Ready] are each closed after a call.
 	Prepare func(context.Context)
 }
 
@@ -69,9 +69,9 @@ type Service struct {
 
 	peers peerTable
 	// hinted wakes a goroutine of Run.
-	hinted         chan struct{}
-	ready, stopped chan struct{}
-	prepare        func(context.Context)
+	hinted                   chan struct{}
+	caughtUp, ready, stopped chan struct{}
+	prepare                  func(context.Context)
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
 	// verificationCount is the number of answers whose certificates are being verified.
@@ -101,7 +101,7 @@ func New(config Config) (*Service, error) {
 		anchor: config.Anchor, addresses: config.Addresses, historyChanges: make(chan historyChange, 1), conflictingPeers: make(chan signing.PublicKey, 1),
 		peers: peerTable{operators: map[int]*operatorRecord{}},
 		halts: cmp.Or(config.Halts, &HaltStore{}), generation: membership.GetGeneration(config.Ledger.Current().Header.Epoch),
-		hinted: make(chan struct{}, 1), ready: make(chan struct{}), stopped: make(chan struct{}),
+		hinted: make(chan struct{}, 1), caughtUp: make(chan struct{}), ready: make(chan struct{}), stopped: make(chan struct{}),
 		prepare: config.Prepare,
 		newer:   newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
 		locationLimiter:    rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
@@ -154,17 +154,19 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) becomeReady(ctx context.Context) {
-	if !s.waitUntilCurrent(ctx, time.Now()) {
-		return
+	startAnswering := func() bool {
+		if s.prepare != nil {
+			s.prepare(ctx)
+		}
+		if ctx.Err() == nil && !wakeup.IsClosed(s.caughtUp) {
+			s.logger.Info("caught up", "epoch", s.getEpoch())
+			close(s.caughtUp)
+		}
+		return ctx.Err() == nil
 	}
-	if s.prepare != nil {
-		s.prepare(ctx)
+	if s.waitUntilCurrent(ctx, time.Now(), sync.OnceFunc(func() { startAnswering() })) && startAnswering() {
+		close(s.ready)
 	}
-	if ctx.Err() != nil {
-		return
-	}
-	s.logger.Info("caught up", "epoch", s.getEpoch())
-	close(s.ready)
 }
 
 // Notify reports an unproven claim that peer holds epoch. It never blocks.
@@ -175,20 +177,15 @@ func (s *Service) Notify(peer signing.PublicKey, epoch uint64) {
 	}
 }
 
+// CaughtUp is closed with [Service.Ready], or earlier if agreeingPeerCount operators know no later epoch, even if they are
+// starting too. That suffices for answers, which are marked without a freshness certificate, but not for a vote or a deletion.
+func (s *Service) CaughtUp() <-chan struct{} { return s.caughtUp }
+
 // Ready is closed once the ledger has the newest epoch that the reachable peers can prove. If no
 // peer answers, it is closed after a few seconds, unless the ledger is empty or behind the anchor.
 func (s *Service) Ready() <-chan struct{} { return s.ready }
 
 // IsImporting reports whether the manifest of a verified later epoch is being fetched.
 func (s *Service) IsImporting() bool { return s.importCount.Load() > 0 }
-
-func (s *Service) isReady() bool {
-	select {
-	case <-s.ready:
-		return true
-	default:
-		return false
-	}
-}
 
 func (s *Service) getEpoch() uint64 { return s.ledger.Current().Header.Epoch }

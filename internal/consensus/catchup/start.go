@@ -17,12 +17,15 @@ const (
 	// After isolatedStartDelay no answer is needed, unless the ledger is empty.
 	partialStartDelay  = 2 * time.Second
 	isolatedStartDelay = 5 * time.Second
+	// agreeingPeerCount is the majority of a poll. In a smaller mesh all operators may have been restored together.
+	agreeingPeerCount = startPeerCount/2 + 1
 	// maxStartFetchCount bounds the polls that find a newer epoch, since a busy archive always has one.
 	maxStartFetchCount = 3
 )
 
 // waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first, or if the ledger is obsolete.
-func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) bool {
+// It calls onAgreement after each poll that meets only the condition of [Service.CaughtUp].
+func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time, onAgreement func()) bool {
 	for fetchCount := 0; ctx.Err() == nil; {
 		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
 		candidates := s.pickPeers(2 * startPeerCount)
@@ -56,6 +59,8 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time) boo
 			epoch > 0 && elapsed >= isolatedStartDelay,
 			len(state.Members.Servers) == 1 && state.Members.Servers[0].Key == s.self && elapsed >= partialStartDelay:
 			return ctx.Err() == nil
+		case epoch > 0 && claimedEpoch <= epoch && len(answers) >= agreeingPeerCount:
+			onAgreement()
 		}
 		_ = wakeup.Sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))
 	}

@@ -46,8 +46,8 @@ const (
 
 // Catchup fetches what the ledger lacks from peers.
 type Catchup interface {
-	// Ready is closed once the ledger has the newest epoch that peers can prove.
-	Ready() <-chan struct{}
+	// CaughtUp is closed once the ledger has the newest epoch that peers can prove.
+	CaughtUp() <-chan struct{}
 	// FindNewestEpoch asks a few peers, for a bounded time. The ledger may not have that epoch yet.
 	FindNewestEpoch(ctx context.Context) (uint64, error)
 	// CheckHalted returns an error while the server has halted because of another history or a recovery.
@@ -151,7 +151,7 @@ func (h *Handler) refuseUnknownRoute(writer http.ResponseWriter, request *http.R
 // give old answers. Peers bootstrap from the identity, so that route answers at once.
 func (h *Handler) callIfReady(serve endpoint, request *http.Request) (any, error) {
 	select {
-	case <-h.config.Catchup.Ready():
+	case <-h.config.Catchup.CaughtUp():
 	default:
 		if request.URL.Path != protocol.IdentityRoute {
 			return nil, newStatusError(http.StatusServiceUnavailable, "the server is starting, and has not yet caught up with its peers")

@@ -26,7 +26,7 @@ var errNotReady = errors.New("this server is still fetching the newest epoch")
 
 // Catchup finds newer epochs. catchup.Service implements it.
 type Catchup interface {
-	Ready() <-chan struct{}
+	CaughtUp() <-chan struct{}
 	// FindNewestEpoch asks a few peers, for a bounded time. The epoch is the ledger's, or else NewerEpoch's.
 	FindNewestEpoch(ctx context.Context) (uint64, error)
 	NewerEpoch() *catchup.NewerEpoch
@@ -58,7 +58,7 @@ type Ledger struct {
 
 func (l *Ledger) checkReady() error {
 	select {
-	case <-l.Catchup.Ready():
+	case <-l.Catchup.CaughtUp():
 		return nil
 	default:
 		return errNotReady

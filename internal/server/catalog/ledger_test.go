@@ -32,7 +32,7 @@ func (c *fakeCatchup) FindFreshEpoch(context.Context) (uint64, bool) {
 	return c.store.Current().Header.Epoch + c.missingEpochCount, true
 }
 
-func (c *fakeCatchup) Ready() <-chan struct{} { return c.ready }
+func (c *fakeCatchup) CaughtUp() <-chan struct{} { return c.ready }
 
 func (c *fakeCatchup) NewerEpoch() *catchup.NewerEpoch { return c.newer }
 

@@ -175,7 +175,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 	})
 	s.Auditor, err = auditor.New(auditor.Config{
 		ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
-		Ledger: s.Ledger, Network: s.Network, Monitor: s.violations, ReadPublic: s.downloader.Probe, Ready: s.Catchup.Ready(),
+		Ledger: s.Ledger, Network: s.Network, Monitor: s.violations, ReadPublic: s.downloader.Probe, Ready: s.Catchup.CaughtUp(),
 		Gossip:         applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
 		Holdings:       applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
 		ShardFlags:     func() attestation.ShardFlags { return s.Repairer.MarkRefusedShards(s.Holdings.ShardFlags()) },

@@ -264,7 +264,7 @@ func (p peers) FindNewestEpoch(context.Context) (uint64, error) {
 
 func (peers) CheckHalted() error { return nil }
 
-func (p peers) Ready() <-chan struct{} {
+func (p peers) CaughtUp() <-chan struct{} {
 	ready := make(chan struct{})
 	if !p.server.IsStarting.Load() {
 		close(ready)
