@@ -45,7 +45,7 @@ func (g *globalOptions) openClient(diagnostics io.Writer) (*client.Client, error
 		NoWait: g.noWait, SearchesBeforeMark: true,
 	}
 	options.OnUnconfirmed = func(epoch client.Epoch) {
-		printLine(diagnostics, "warning: epoch %d is unconfirmed: every server that answers is cut off from the voters, so a later epoch may exist", epoch.Number)
+		printLine(diagnostics, "warning: epoch %d is unconfirmed: the server that answered is cut off from the voters, so a later epoch may exist", epoch.Number)
 	}
 	return client.Open(archiveFile, options)
 }

@@ -119,7 +119,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             [newest] = response.read_records()
         self._is_unconfirmed = newest.get("unconfirmed", False)
         if self._is_unconfirmed:
-            message = f"epoch {newest['epoch']} is unconfirmed: every server that answers is cut off from the voters"
+            message = f"epoch {newest['epoch']} is unconfirmed: the server that answered is cut off from the voters"
             warnings.warn(message, stacklevel=4)
         elif newest["stale"]:
             message = f"the newest epoch found, {newest['epoch']}, is from {newest['time']}; run 'mirrormesh status'"
