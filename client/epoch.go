@@ -149,6 +149,9 @@ func (t *epochTracker) verify(base certificate.Checkpoint, answer protocol.Answe
 	t.verifyMutex.Lock()
 	defer t.verifyMutex.Unlock()
 	newest := *t.newest.Load()
+	if answer.Chain != nil && isCrossed(base.Header, newest.Header, answer.Chain.Latest.Header) {
+		return base.Header, nil, errCrossedQuery
+	}
 	if chain := answer.Chain; chain != nil && !isProvenByFreshness(answer, newest) {
 		if base, err = advanceCheckpoint(t.archiveID, base, newest, *chain); err != nil {
 			return base.Header, nil, err

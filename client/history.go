@@ -1,11 +1,20 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
+
+// errCrossedQuery is for an answer that cannot prove its descent from the newest verified header. The query is sent again from that.
+var errCrossedQuery = errors.New("a concurrent query has advanced the checkpoint")
+
+// isCrossed reports whether latest, the answer to a query at base, would replace newest without a proof that it descends from newest.
+func isCrossed(base, newest, latest certificate.Header) bool {
+	return latest.Epoch > newest.Epoch && base != newest && latest.ParentHash != newest.Hash()
+}
 
 // advanceCheckpoint returns the checkpoint that chain proves: a descendant, or the history of an authorized recovery.
 // A server sent chain for a query at base, and concurrent queries have since verified newest, which may equal base.

@@ -2,7 +2,12 @@ package client_test
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -45,5 +50,48 @@ func TestClientCacheKeepsAnAbandonedFork(t *testing.T) {
 			t.Errorf("Resolve of a lost file = %v, expected ErrNotFound", err)
 		}
 		original.Source.Advance()
+	}
+}
+
+// The fork's answer descends from the header at which its query started, and not from the one verified since.
+func TestCrossedQueryDoesNotMoveTheClientToAnotherHistory(t *testing.T) {
+	t.Parallel()
+	for _, isFork := range []bool{true, false} {
+		original, other := apitest.Start(t, 1), apitest.Start(t, 1)
+		original.Publish(map[string][]byte{"saved": {1}})
+		if !isFork {
+			other = original
+		}
+		reader := openReader(t, original, client.Options{})
+		otherURL, err := url.Parse(other.Servers[0].URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hasArrived, mayAnswer := make(chan struct{}), make(chan struct{})
+		signalArrival := sync.OnceFunc(func() { close(hasArrived) })
+		original.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {
+			if query, _ := parseSmallQuery(request); slices.Contains(query.Paths, "later") {
+				signalArrival()
+				if <-mayAnswer; isFork {
+					handler = httputil.NewSingleHostReverseProxy(otherURL)
+				}
+			}
+			handler.ServeHTTP(writer, request)
+		})
+		resolveErrors := make(chan error)
+		go func() {
+			_, err := reader.Resolve(t.Context(), "later", 0)
+			resolveErrors <- err
+		}()
+		<-hasArrived
+		saved, err := reader.Refresh(t.Context())
+		other.Publish(map[string][]byte{"later": {2}})
+		other.Source.Advance()
+		other.Source.Advance()
+		close(mayAnswer)
+		resolveErr := <-resolveErrors
+		if hasMoved := reader.Epoch().Number != saved.Number; err != nil || hasMoved == isFork || (resolveErr != nil) != isFork {
+			t.Errorf("isFork=%t: Refresh = %v, Resolve = %v, hasMoved=%t; expected only a descendant to be accepted", isFork, err, resolveErr, hasMoved)
+		}
 	}
 }

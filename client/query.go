@@ -66,7 +66,7 @@ func (c *Client) prepareQuery(query protocol.Query, base certificate.Checkpoint,
 }
 
 // sendQuery sends pending to one server and verifies the answer. It asks that server again only
-// to continue a long chain, and with a nonce if the clock rejects its certificate.
+// to continue a long chain, after [errCrossedQuery], and with a nonce if the clock rejects its certificate.
 func (c *Client) sendQuery(ctx context.Context, target *server, pending *pendingQuery) (*view, error) {
 	for {
 		query, sentAt := pending.query, time.Now()
@@ -98,7 +98,10 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 		if err == nil && proof != nil {
 			err = c.freshness.acceptCertificate(proof, query.Nonce, sentAt)
 		}
-		if errors.Is(err, freshness.ErrClock) && query.Fresh && query.Nonce == (Hash{}) {
+		if errors.Is(err, errCrossedQuery) {
+			pending = pending.rebase(c)
+			continue
+		} else if errors.Is(err, freshness.ErrClock) && query.Fresh {
 			continue
 		} else if errors.Is(err, freshness.ErrClock) {
 			proof = nil
@@ -131,12 +134,17 @@ func (c *Client) advanceQuery(pending *pendingQuery, chain *certificate.Chain) (
 	if pending.query.Pinned || chain == nil || chain.Latest.Header.Epoch <= pending.base.Header.Epoch || !chain.Latest.Header.ChangesVoters() {
 		return nil, fmt.Errorf("the partial answer does not end at a transition after epoch=%d", pending.base.Header.Epoch)
 	}
-	if _, _, err := c.epochs.verify(pending.base, protocol.Answer{Chain: chain}); err != nil {
+	if _, _, err := c.epochs.verify(pending.base, protocol.Answer{Chain: chain}); err != nil && !errors.Is(err, errCrossedQuery) {
 		return nil, err
 	}
-	next := c.prepareQuery(pending.query, c.checkpoint(), pending.knownPages)
-	next.nonce, next.isCovered = pending.nonce, pending.isCovered
-	return next, nil
+	return pending.rebase(c), nil
+}
+
+// rebase returns p bound to the checkpoint that c has now.
+func (p *pendingQuery) rebase(c *Client) *pendingQuery {
+	next := c.prepareQuery(p.query, c.checkpoint(), p.knownPages)
+	next.nonce, next.isCovered, next.plan = p.nonce, p.isCovered, p.plan
+	return next
 }
 
 // verifyAnswer also returns the freshness certificate of answer, or nil. Its signatures are verified, and its validity is not.
