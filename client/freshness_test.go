@@ -147,6 +147,25 @@ func TestReaderWithAWrongClockUsesNonces(t *testing.T) {
 	}
 }
 
+// The reader's clock is an hour behind, and a correct answer has shown that. The replay is an hour old.
+func TestReaderWithAWrongClockRefusesAReplayInPlaceOfItsNonce(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 1)
+	mesh.VoterClockOffset.Store(int64(time.Hour))
+	mesh.Publish(map[string][]byte{"file": []byte("old")})
+	reader, replaced := openReader(t, mesh, client.Options{}), mesh.Source.Current().Checkpoint()
+	checkMarkedRead(t, reader, "file", "old", false)
+	isolateServers(mesh.Servers...)
+	mesh.Publish(map[string][]byte{"file": []byte("new")})
+	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
+		answer.Freshness = signing.Encode(freshnesstest.CertifyUntil(mesh.Source.Archive, replaced, time.Now().Add(freshness.Lifetime)))
+	}))
+	time.Sleep(freshness.NonceLifetime) // ExpireCertificate would also end the use of nonces.
+	if file, err := reader.Resolve(t.Context(), "file", 0); !errors.Is(err, client.ErrVerification) {
+		t.Errorf("Resolve = %+v, %v; expected ErrVerification", file, err)
+	}
+}
+
 // It waits for real expiries, so that no hook stands in for the certificate.
 func TestWarmReaderFollowsEpochsWithoutLookups(t *testing.T) {
 	t.Parallel()

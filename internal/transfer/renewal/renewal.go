@@ -132,11 +132,11 @@ func (s *State) NeedsNonce(now time.Time) bool { return now.Before(s.nonceUntil)
 // its request, or zero. A result is after sentAt, and may be before now: an answer must reflect only the commands
 // that had returned before its request, so a certificate that expires in transit still covers that answer.
 func ComputeValidity(proof freshness.Certificate, nonce signing.Hash, sentAt, now time.Time) (validUntil time.Time, err error) {
-	if proof.NonceRoot != (signing.Hash{}) {
-		if nonce == (signing.Hash{}) { // Voters may have signed a root that includes the zero hash at any time.
-			return time.Time{}, fmt.Errorf("%w: it has a nonce root, but the query has no nonce", freshness.ErrInvalid)
-		}
+	if nonce != (signing.Hash{}) { // The clock may be wrong, so an expiry that it accepts may be a replay.
 		return sentAt.Add(freshness.NonceLifetime), proof.CheckNonce(nonce)
+	}
+	if proof.NonceRoot != (signing.Hash{}) { // Voters may have signed a root that includes the zero hash at any time.
+		return time.Time{}, fmt.Errorf("%w: it has a nonce root, but the query has no nonce", freshness.ErrInvalid)
 	}
 	lastValidAt := time.UnixMilli(proof.ExpiryUnixMilli).Add(-time.Millisecond)
 	checkTime := sentAt.Add(min(max(lastValidAt.Sub(sentAt), 0), now.Sub(sentAt)))
