@@ -92,8 +92,15 @@ func (m *Machine) fetchChangeSets() {
 	m.fetchAt = m.now + m.getRoundTimeout()/4 + m.getTransferAllowance()/4
 	m.hasElapsed(m.fetchAt)
 	if !m.checks.hasHash(offer.hash) && (m.round.getProposedHash() != offer.hash || proposal.fetchCount > 0) {
-		m.sendToSigner(&Message{Kind: KindFetch, Header: &offer.lock.Header}, offer.senderIndex)
+		m.sendToSigner(m.round.newLockFetch(offer), offer.senderIndex)
 	}
+}
+
+// newLockFetch returns the request for the change set of offer, and lets its sender's answer be checked even after a
+// failed check. That failure may be local, and the round may not end before the lock is adopted.
+func (r *roundState) newLockFetch(offer lockOffer) *Message {
+	r.checkedSenders = slices.DeleteFunc(r.checkedSenders, func(index int) bool { return index == offer.senderIndex })
+	return &Message{Kind: KindFetch, Header: &offer.lock.Header}
 }
 
 // answerFetch sends a change set, at a rate for each voter that falls with its size.

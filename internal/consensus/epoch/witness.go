@@ -61,7 +61,7 @@ func (m *Machine) collectWitnesses() bool {
 		return false
 	}
 	if hasRival && !m.checks.hasHash(rival.hash) {
-		m.sendToSigner(&Message{Kind: KindFetch, Header: &rival.lock.Header}, rival.senderIndex)
+		m.sendToSigner(m.round.newLockFetch(rival), rival.senderIndex)
 	}
 	request := &Message{Kind: KindStore, Entry: m.round.entry, Lock: m.lock, ChangeSetBytes: uint32(len(m.lockedBody.changeSet)), IsResent: state.resend.count > 1}
 	if !request.IsResent {
