@@ -23,6 +23,9 @@ const (
 	fetchTimeout     = 2 * slotDuration
 )
 
+// maxPathLengths bounds the nonce path of a response, by method, so that the trees of later servers keep it within [freshness.MaxNoncePathLength].
+var maxPathLengths = map[string]int{MethodCollect: freshness.MaxNonceTreeDepth, MethodRelay: 2 * freshness.MaxNonceTreeDepth}
+
 var errEarlierSlot = errors.New("the certificate is that of an earlier slot")
 
 // fetcher obtains certificates from other servers. A voter asks the collectors of the slot, and any
@@ -158,9 +161,11 @@ func (f *fetcher) callUpstream(ctx context.Context, voter signing.PublicKey, met
 	hasExpiry := !request.hasNonce() || (request.IsInstant && received.ExpiryUnixMilli != 0)
 	switch {
 	case err != nil:
-	case hasExpiry && len(received.NoncePath) > 0:
-		err = fmt.Errorf("%w: it has a nonce path that was not requested", freshness.ErrInvalid)
+	case hasExpiry && (len(received.NoncePath) > 0 || received.ExpiryUnixMilli == 0):
+		err = fmt.Errorf("%w: it has a nonce that was not requested", freshness.ErrInvalid)
 	case hasExpiry:
+	case len(received.NoncePath) > maxPathLengths[method]:
+		err = fmt.Errorf("%w: noncePathLength=%d exceeds %d", freshness.ErrInvalid, len(received.NoncePath), maxPathLengths[method])
 	case request.IsInstant:
 		err = received.CheckInstant(request.Nonce)
 	default:

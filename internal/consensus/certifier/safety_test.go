@@ -1,7 +1,9 @@
 package certifier
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -176,6 +178,45 @@ func TestCertificateOfAnotherHistoryIsRejected(t *testing.T) {
 		if m.servers[1].hasProof() {
 			t.Error("the mirror accepts a certificate of another header of its epoch")
 		}
+	})
+}
+
+// A client takes a certificate that it cannot accept for a lie of the server that sent it.
+func TestLyingRelayCannotMakeAServerPassOnAnInvalidCertificate(t *testing.T) {
+	runMesh(t, 4, 1, func(m *testMesh) {
+		mirror, checkpoint := m.servers[4], m.source.Current().Checkpoint()
+		for _, voter := range m.servers[:4] {
+			registerHandler(voter, MethodRelay, func(_ context.Context, _ signing.PublicKey, request certificateRequest) ([]byte, error) {
+				signed := freshnesstest.CertifyNonce(m.archive, checkpoint, request.Nonce)
+				if !request.hasNonce() {
+					signed.NoncePath = nil
+				}
+				return signing.Encode(signed), nil
+			})
+		}
+		if proof := mirror.FindProof(m.t.Context()); proof != nil {
+			t.Errorf("the certificate for queries without a nonce has nonceRoot=%s", proof.NonceRoot)
+		}
+	})
+	runMesh(t, 4, 1, func(m *testMesh) {
+		for _, voter := range m.servers[:4] {
+			registerHandler(voter, MethodRelay, func(_ context.Context, _ signing.PublicKey, request certificateRequest) ([]byte, error) {
+				path := make(freshness.NoncePath, freshness.MaxNoncePathLength-1)
+				signed := freshnesstest.CertifyNonce(m.archive, m.source.Current().Checkpoint(), path.ComputeRoot(request.Nonce))
+				signed.NoncePath = append(path, signed.NoncePath...)
+				return signing.Encode(signed), nil
+			})
+		}
+		var requests sync.WaitGroup
+		for range 3 {
+			requests.Go(func() {
+				if proof := m.servers[4].ProveNonce(m.t.Context(), freshness.NewNonce()); proof != nil && len(proof.NoncePath) > freshness.MaxNoncePathLength {
+					t.Errorf("noncePathLength=%d exceeds %d", len(proof.NoncePath), freshness.MaxNoncePathLength)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		requests.Wait()
 	})
 }
 

@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// MaxNonceCount bounds the nonces of one tree. A server, a voter and a collector each build one.
-	MaxNonceCount = 1 << 16
+	// MaxNonceTreeDepth and MaxNonceCount bound one tree. A server, a voter and a collector each build one.
+	MaxNonceTreeDepth = 16
+	MaxNonceCount     = 1 << MaxNonceTreeDepth
 	// MaxNoncePathLength is the depth of three such trees.
-	MaxNoncePathLength = 3 * 16
+	MaxNoncePathLength = 3 * MaxNonceTreeDepth
 )
 
 // NewNonce returns a random nonce.
