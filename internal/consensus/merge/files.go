@@ -169,7 +169,10 @@ func (p *planner) planFinalState(path string, prior, final manifest.Entry, kept 
 // A publisher's later save of the same content stays.
 func (p *planner) planRetirement(version manifest.Entry, lost, kept history) {
 	if shared := kept.findShared(version); exists(shared) {
-		p.addRetirement(shared, version.Reason)
+		// The archive may have had this retirement, by a format 1 replacement, and have restored the version since.
+		if shared.RestoredEpoch == 0 || shared.SupersededEpoch != version.RetiredEpoch {
+			p.addRetirement(shared, version.Reason)
+		}
 		return
 	}
 	if lost.countVersions(version.Object, false) > 0 {

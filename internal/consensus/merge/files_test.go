@@ -197,3 +197,30 @@ func TestMergeOfRandomHistoriesLosesNoVersion(t *testing.T) {
 		}
 	}
 }
+
+func buildTree(t *testing.T, entries ...manifest.Entry) manifest.Tree {
+	pages := manifest.PageSet{}
+	delta, err := manifest.Tree{Source: pages}.Update(entries)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, page := range delta.NewPages {
+		pages.Add(page)
+	}
+	return manifest.Tree{Root: delta.Root, Source: pages}
+}
+
+// Both histories have the format 1 replacement of epoch 2. Ledgers of that format may not know their last shared epoch.
+func TestRestoredVersionIsNoLostRetirement(t *testing.T) {
+	live := manifest.Entry{Path: "file", Object: content.DescribeBytes([]byte("new")), AddedEpoch: 2}
+	replaced := manifest.Entry{Path: "file", Object: content.DescribeBytes(nil), AddedEpoch: 1, RetiredEpoch: 2, Reason: "replaced"}
+	restored := manifest.Entry{Path: "file", Object: replaced.Object, AddedEpoch: 1, SupersededEpoch: 2, RestoredEpoch: 5}
+	withdrawn := restored
+	withdrawn.RetiredEpoch, withdrawn.Reason = 7, "withdrawn"
+	for expectedCount, lost := range []manifest.Entry{replaced, withdrawn} {
+		plan, err := PlanFiles(buildTree(t, lost, live), buildTree(t, restored, live), manifest.Table{}, 0)
+		if err != nil || len(plan.Removals) != expectedCount || len(plan.Additions) > 0 {
+			t.Errorf("reason=%q: PlanFiles = %+v, %v; expected removalCount=%d", lost.Reason, plan, err, expectedCount)
+		}
+	}
+}
