@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -183,4 +184,19 @@ func TestImportHidesALostChangeOfMembers(t *testing.T) {
 		changeMembers(source, membership.Change{Kind: membership.SetRegions, Regions: []string{region}})
 	}
 	requireHaltAfterImport(t, source, fork, false)
+}
+
+func TestReadsConsultNoEpochOfAnotherHistory(t *testing.T) {
+	for _, gap := range []int{1, 2 * maxReplayedEpochCount} {
+		synctest.Test(t, func(t *testing.T) {
+			current, longer, mesh := ledgertest.Open(t, archive), ledgertest.Open(t, archive), newMesh(t)
+			publishFiles(current, "current", 1)
+			advanceEpochs(longer, int(current.Current().Header.Epoch)+gap)
+			mesh.SetDelay(slowFetchDelay)
+			voter := joinServer(t, mesh, 0, current, nil)
+			if err := voter.fetchFromPeer(t, joinServer(t, mesh, 1, longer, nil)); err == nil || voter.NewerEpoch() != nil {
+				t.Errorf("gap=%d: fetchNewerEpoch = %v with hasNewerEpoch=%t, expected an error and false", gap, err, voter.NewerEpoch() != nil)
+			}
+		})
+	}
 }

@@ -12,8 +12,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func (s server) newRecoverer() Recoverer {
@@ -229,5 +231,45 @@ func TestAcceptanceMakesAServerIntactOnceAndOnlyAtTheFirstHeader(t *testing.T) {
 		if err := halts.ApplyAcceptance(state, store); err != nil || store.Get().Voting.IsIncomplete != (index != 1) {
 			t.Errorf("start %d: ApplyAcceptance = %v with isIncomplete=%t", index, err, store.Get().Voting.IsIncomplete)
 		}
+	}
+}
+
+// The forger has the admin key and the voters' keys of epoch 1. A rotation has replaced the admin key since.
+func TestKnownIssueFormerKeysBlockTheDraftOfARecovery(t *testing.T) {
+	t.Parallel()
+	original, mesh := ledgertest.Open(t, archive), newMesh(t)
+	original.Advance()
+	forged := original.Fork()
+	forged.Recover(certificate.Record{Generation: membership.MaxGeneration})
+	rotateAdminKey(original)
+	voter, forger := joinServer(t, mesh, 0, original, nil), joinMirror(t, mesh, 1, forged)
+	_, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{RemovedServers: []string{forger.self.String()}})
+	knownissue.ExpectFailure(t, err == nil, "Draft = %v", err)
+	mesh.Leave(forger.self)
+	if _, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{}); err != nil {
+		t.Errorf("Draft = %v once the forger is unreachable, expected nil", err)
+	}
+}
+
+// An operator's key stops no voter, so the archive can go on beside a record that one more signature completes.
+func TestLimitUnfinishedRecoveryCanBeCompletedLater(t *testing.T) {
+	t.Parallel()
+	original, mesh := ledgertest.Open(t, archive), newMesh(t)
+	original.Advance()
+	completed, voter := original.Fork(), joinServer(t, mesh, 0, original, nil)
+	file, _ := voter.draftRecovery(t, DraftRequest{})
+	file.Sign(archive.OperatorKeys[1])
+	file.Sign(archive.OperatorKeys[2])
+	publishFiles(original, "later", 1)
+	liar := joinServer(t, mesh, 3, completed, nil)
+	file.Sign(archive.FindServerKey(liar.self))
+	if err := completed.Current().History.StartGeneration(t.Context(), file.First, file.Members); err != nil {
+		t.Fatal(err)
+	}
+	voter.requireAction(t, liar, certificate.AwaitAcceptance)
+	joinMirror(t, mesh, 0, original.Fork()).requireAction(t, liar, certificate.Follow)
+	if next, _ := voter.draftRecovery(t, DraftRequest{}); next.First.Recovery.Record.BaseHash != original.Current().HeaderHash ||
+		!next.First.Recovery.Record.Supersedes(file.First.Certificate.Header.RecordHash) {
+		t.Errorf("record=%+v, expected one that keeps the later save and supersedes the completed one", next.First.Recovery.Record)
 	}
 }

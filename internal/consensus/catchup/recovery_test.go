@@ -131,15 +131,20 @@ func TestForkHaltsForAConflictingCertificateBeforeAnUnauthorizedRecord(t *testin
 	joinMirror(t, mesh, 0, fork).requireAction(t, joinServer(t, mesh, 1, original, nil), certificate.Halt)
 }
 
+// rotateAdminKey certifies epoch 2, which replaces the admin key.
+func rotateAdminKey(original *ledgertest.Ledger) {
+	newAdmin := membershiptest.DeriveKey("new admin")
+	rotation, _ := original.Current().Members.DraftChange(membership.Change{Kind: membership.SetAdmins, Keys: []signing.PublicKey{newAdmin.Public()}, Threshold: 1}, 1)
+	original.Advance(changeset.Change{Membership: new(membership.SignedChange{Change: rotation}.Endorse(archive.ID, archive.AdminKey, newAdmin))})
+}
+
 func TestFormerAdminsCannotReplaceAHistory(t *testing.T) {
 	t.Parallel()
 	original := ledgertest.Open(t, archive)
 	original.Advance()
 	forged := original.Fork()
 	forged.Recover(certificate.Record{Generation: 1})
-	newAdmin := membershiptest.DeriveKey("new admin")
-	rotation, _ := original.Current().Members.DraftChange(membership.Change{Kind: membership.SetAdmins, Keys: []signing.PublicKey{newAdmin.Public()}, Threshold: 1}, 1)
-	original.Advance(changeset.Change{Membership: new(membership.SignedChange{Change: rotation}.Endorse(archive.ID, archive.AdminKey, newAdmin))})
+	rotateAdminKey(original)
 	mesh := newMesh(t)
 	joinMirror(t, mesh, 0, original).requireAction(t, joinServer(t, mesh, 1, forged, nil), certificate.Report)
 }

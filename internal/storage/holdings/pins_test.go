@@ -103,3 +103,15 @@ func TestAbandonedLedgerPostponesTheEndOfRetention(t *testing.T) {
 	hasAbandonedLedger = true
 	requireEqual(t, "isExpired", isExpired(), false)
 }
+
+func TestPurgeDeletesAnObjectThatAnAbandonedLedgerPins(t *testing.T) {
+	h := newHarness(t)
+	h.config.HasAbandonedLedger = func() bool { return true }
+	secret := h.start().publish(1, 100)[0]
+	h.stop()
+	directory := filepath.Join(t.TempDir(), "pins")
+	requireError(t, objectstore.MovePins(h.config.DataDirectory, directory), nil)
+	requireEqual(t, "isStored", h.start().isStored(secret), true)
+	h.purge(secret, 1)
+	waitUntil(t, "the purged object is deleted", func() bool { return !h.isStored(secret) })
+}
