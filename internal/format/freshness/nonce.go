@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// MaxNonceTreeDepth and MaxNonceCount bound one tree. A server, a voter and a collector each build one.
+	// MaxNonceTreeDepth bounds one tree. A server, a voter and a collector each build one.
 	MaxNonceTreeDepth = 16
-	MaxNonceCount     = 1 << MaxNonceTreeDepth
+	// MaxNonceCount bounds the nonces of one tree.
+	MaxNonceCount = 1 << MaxNonceTreeDepth
 	// MaxNoncePathLength is the depth of three such trees.
 	MaxNoncePathLength = 3 * MaxNonceTreeDepth
 )
