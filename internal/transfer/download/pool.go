@@ -108,24 +108,39 @@ func (p *connectionPool) discardIdle(baseURL string) {
 	}
 }
 
+// putIdle keeps c for the next request to its mirror. A full pool closes its least recently used connection instead
+// of c, so that connections to many rarely used mirrors do not make every request to a busy one dial.
 func (p *connectionPool) putIdle(c *connection) {
 	c.idleSince = time.Now()
+	closed := c
 	p.mutex.Lock()
-	// Past connectionSoftLimit or half the total limit, only a mirror without an idle connection gets one.
-	count, maxIdleConnections := len(p.idle[c.endpoint]), descriptors.GetBudget().IdleConnectionCount
-	hasSpareRoom := p.idleCount < maxIdleConnections/2 && openConnectionCount.Load() < connectionSoftLimit
-	hasRoom := count < maxIdleConnectionsPerMirror && hasSpareRoom || count == 0 && p.idleCount < maxIdleConnections
-	if hasRoom {
-		p.idle[c.endpoint] = append(p.idle[c.endpoint], c)
-		p.idleCount++
+	count := len(p.idle[c.endpoint])
+	if count == 0 || (count < maxIdleConnectionsPerMirror && openConnectionCount.Load() < connectionSoftLimit) {
+		p.idle[c.endpoint], closed = append(p.idle[c.endpoint], c), nil
+		if p.idleCount < descriptors.GetBudget().IdleConnectionCount {
+			p.idleCount++
+		} else {
+			closed = removeOldestConnection(p.idle)
+		}
 		if p.sweepTimer == nil {
 			p.sweepTimer = time.AfterFunc(idleSweepInterval, func() { p.closeIdle(idleSweepInterval) })
 		}
 	}
 	p.mutex.Unlock()
-	if !hasRoom {
-		c.close()
+	if closed != nil {
+		closed.close()
 	}
+}
+
+// removeOldestConnection returns the connection that has been idle longest. idle must have one.
+func removeOldestConnection(idle map[*endpoint][]*connection) (oldest *connection) {
+	for _, connections := range idle {
+		if len(connections) > 0 && (oldest == nil || connections[0].idleSince.Before(oldest.idleSince)) {
+			oldest = connections[0]
+		}
+	}
+	idle[oldest.endpoint] = slices.Delete(idle[oldest.endpoint], 0, 1)
+	return oldest
 }
 
 // closeIdle closes the connections that have been idle for at least minIdleTime.

@@ -1,0 +1,36 @@
+package download
+
+import (
+	"fmt"
+	"net"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
+)
+
+func TestFullPoolKeepsTheConnectionsOfABusyMirror(t *testing.T) {
+	const busyURL, concurrentCount = "http://busy.invalid", 8
+	pool, maxIdleCount := newConnectionPool(Options{}), descriptors.GetBudget().IdleConnectionCount
+	defer pool.closeIdle(0)
+	addConnection := func(url string) {
+		target, err := pool.findEndpoint(url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		socket, _ := net.Pipe()
+		openConnectionCount.Add(1)
+		pool.putIdle(&connection{socket: socket, stream: socket, endpoint: target})
+	}
+	for index := range maxIdleCount {
+		addConnection(fmt.Sprint("http://mirror-", index, ".invalid"))
+	}
+	for range concurrentCount {
+		addConnection(busyURL)
+	}
+	if actual := len(pool.idle[pool.endpoints[busyURL]]); actual != concurrentCount || pool.idleCount != maxIdleCount {
+		t.Errorf("the busy mirror has %d of idleCount=%d connections, expected %d of %d", actual, pool.idleCount, concurrentCount, maxIdleCount)
+	}
+	if newestURL := fmt.Sprint("http://mirror-", maxIdleCount-1, ".invalid"); len(pool.idle[pool.endpoints[newestURL]]) != 1 {
+		t.Errorf("the connection to url=%s was closed before older ones", newestURL)
+	}
+}
