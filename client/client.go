@@ -99,6 +99,8 @@ type Client struct {
 	discovery  discovery
 	// lookups holds the queries that reads share, by the hash of the page or the file that they lack, or certificateKey.
 	lookups flightGroup
+	// digestLookupSlots has maxDigestLookupCount slots.
+	digestLookupSlots *semaphore.Weighted
 	// searchesBeforeMark is [Options.SearchesBeforeMark].
 	searchesBeforeMark bool
 
@@ -151,6 +153,7 @@ func New(archive *Archive, options Options) (*Client, error) {
 		scheduler.AssumeDistances("", c.epochs.savedDistances)
 	})
 	c.servers, c.locator.client, c.locator.lookupSlots = servers, c, semaphore.NewWeighted(maxCandidateLookupCount)
+	c.digestLookupSlots = semaphore.NewWeighted(maxDigestLookupCount)
 	c.freshness.client, c.freshness.onUnconfirmed = c, options.OnUnconfirmed
 	c.searchesBeforeMark = options.SearchesBeforeMark
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
@@ -60,6 +61,34 @@ func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The margin is for the holder map, and for reads that ask for further mirrors on a busy machine.
+	if actual := mesh.QueryCount.Load(); actual > maxQueryCount {
+		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, maxQueryCount)
+	}
+}
+
+func TestBacklogOfReadsByHashSendsABoundedNumberOfLookups(t *testing.T) {
+	t.Parallel()
+	const readCount, maxQueryCount = 1000, 256
+	mesh, files := apitest.Start(t, 1), generateFiles("tree", readCount)
+	mesh.Publish(files)
+	reader := openReader(t, mesh, client.Options{})
+	reader.DisableReadHedging()
+	warmUp(t, mesh, reader, "tree/009/file-00999")
+	setFaults(mesh.Servers, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if apitest.IsObjectRequest(request) || wakeup.Sleep(request.Context(), 500*time.Millisecond) == nil {
+			honest.ServeHTTP(writer, request)
+		}
+	})
+	var reads errgroup.Group
+	for _, data := range files {
+		reads.Go(func() error {
+			_, err := reader.Read(t.Context(), "blake3:"+content.DescribeBytes(data).ID.String(), client.ReadOptions{}, io.Discard)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		t.Fatal(err)
+	}
 	if actual := mesh.QueryCount.Load(); actual > maxQueryCount {
 		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, maxQueryCount)
 	}

@@ -10,8 +10,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/renewal"
 )
 
-// maxSharedLookupCount bounds the lookups of other reads that one read waits for: one for each level of a large manifest.
-const maxSharedLookupCount = 4
+const (
+	// maxSharedLookupCount bounds the lookups of other reads that one read waits for: one for each level of a large manifest.
+	maxSharedLookupCount = 4
+	// maxDigestLookupCount bounds the concurrent lookups of hashes that the cache lacks.
+	maxDigestLookupCount = 64
+)
 
 // ResolveCached is [Client.Resolve] as a read does it: it finds a readable file without a request if the cache
 // proves it. Unlike Resolve it may then miss a change whose command is still waiting, or did not wait.
@@ -51,11 +55,36 @@ func (c *Client) resolveWithCache(ctx context.Context, request lookup) (resoluti
 			waitForTask(ctx, done)
 		case mode == renewal.Expired && c.freshness.startRead(startedAt) != mode: // Another read's query has just ended.
 			finish()
-		default:
+		case key == certificateKey || request.target.path != "":
 			request.onAnswer = finish
 			return c.resolveRemotely(ctx, request)
+		default:
+			if finishBoth := c.acquireDigestSlot(ctx, request, finish); finishBoth != nil {
+				request.onAnswer = finishBoth
+				return c.resolveRemotely(ctx, request)
+			}
 		}
 	}
+}
+
+// acquireDigestSlot waits until the lookup of a hash may start, and returns finish combined with the release of its slot.
+// Nothing tells which page has a hash, so these lookups cannot be shared, but an earlier one may have brought that page.
+// It then calls finish and returns nil, as it does when ctx ends.
+func (c *Client) acquireDigestSlot(ctx context.Context, request lookup, finish func()) (finishBoth func()) {
+	if c.digestLookupSlots.Acquire(ctx, 1) != nil {
+		finish()
+		return nil
+	}
+	finishBoth = func() {
+		c.digestLookupSlots.Release(1)
+		finish()
+	}
+	_, err := c.findCachedFile(request)
+	if _, isMissing := errors.AsType[*manifest.MissingPageError](err); !isMissing {
+		finishBoth()
+		return nil
+	}
+	return finishBoth
 }
 
 // findCachedFile returns the file of request in the checkpoint, whether or not that is fresh. The error is a

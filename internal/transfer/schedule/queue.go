@@ -10,6 +10,8 @@ const (
 	// so that small reads go first, pieces stay in order and no read starves.
 	priorityRate = 64 << 20
 	maxTurnDelay = time.Second / 2
+	// lookupPrecedence puts a lookup before the pieces of any backlog whose reads can still succeed.
+	lookupPrecedence = time.Minute
 	// A waiting job is refused once it has less than minRemainingTime, and less than it has waited,
 	// until its deadline. It would be cancelled in progress, and the backlog would never end.
 	minRemainingTime = 2 * time.Second
@@ -31,6 +33,9 @@ func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
 	job.turn = now
 	for _, byteCount := range []int64{read.ByteCount, (job.task.PieceIndex - read.FirstPieceIndex) * PieceSize} {
 		job.turn = job.turn.Add(min(computeTransferTime(byteCount, priorityRate), maxTurnDelay))
+	}
+	if job.isLookup() { // Many reads may wait for one answer, and a certificate would expire in a backlog.
+		job.turn = job.turn.Add(-lookupPrecedence)
 	}
 	heap.Push(&s.queue.waiting, job)
 	s.admitJobs(now, job)

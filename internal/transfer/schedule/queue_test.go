@@ -150,3 +150,18 @@ func TestQueuesAtServersDoNotLowerTheReadersCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupDoesNotWaitBehindABacklogOfPieces(t *testing.T) {
+	f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
+	f.AssumeRoundTrip("eu", testRoundTrip) // Bytes from a near server count in full.
+	blocker, _ := f.startJob(newPieceTask(f.link.computeWindow()), mirrors)
+	for range 2 * f.link.computeWindow() / requestBytes {
+		f.startJob(newPieceTask(100), mirrors)
+	}
+	f.advance(5 * time.Second)
+	lookup, _ := f.startJob(Task{}, mirrors)
+	blocker.Close(f.now)
+	if lookup.isQueued() || len(f.queue.waiting) == 0 {
+		t.Errorf("isQueued=%t beside waitingCount=%d jobs, expected the lookup to precede the backlog", lookup.isQueued(), len(f.queue.waiting))
+	}
+}
