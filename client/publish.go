@@ -262,13 +262,14 @@ func (p *publication) run(ctx context.Context) (PublishResult, error) {
 	if err == nil && !p.summary.isLarge { // The sources of a stage are checked before its commit.
 		err = p.checkSources(ctx)
 	}
-	if err == nil {
-		err = p.client.waitUntilVisible(ctx, final.certifiedEpoch.Load())
-	}
 	if err != nil {
 		return PublishResult{}, err
 	}
-	result := p.describeResult(p.client.findCertifiedEpoch(ctx, final))
+	epoch := p.client.findCertifiedEpoch(ctx, final, p.Timeout) // After the wait the checkpoint is usually later.
+	if err := p.client.waitUntilVisible(ctx, epoch.Number); err != nil {
+		return PublishResult{}, err
+	}
+	result := p.describeResult(epoch)
 	result.BaseURL = fmt.Sprintf("%s/epochs/%d/files/", p.selectAddress(ctx, p.members), result.Epoch.Number)
 	return result, nil
 }

@@ -57,13 +57,16 @@ func (p *Publisher) certifyPublication(ctx context.Context, pending *draft, rece
 	})
 }
 
-// findCertifiedEpoch describes the epoch that certified pending. Only its Number is set if no server supplies its certificate.
-func (c *Client) findCertifiedEpoch(ctx context.Context, pending *draft) Epoch {
+// findCertifiedEpoch describes the epoch that certified pending. Only its Number is set if no server supplies its certificate
+// within the retries of timeout.
+func (c *Client) findCertifiedEpoch(ctx context.Context, pending *draft, timeout time.Duration) Epoch {
 	number := pending.certifiedEpoch.Load()
 	if newest := c.Epoch(); newest.Number == number {
 		return newest
 	}
-	chain, err := c.fetchChainUntil(ctx, pending.base, number)
+	chain, err := retryUnavailable(ctx, timeout, func(ctx context.Context) (certificate.Chain, error) {
+		return c.fetchChainUntil(ctx, pending.base, number)
+	})
 	if err != nil {
 		return Epoch{Number: number}
 	}
