@@ -137,7 +137,10 @@ func verifyIndex(t *testing.T, l *ledger.Ledger) error {
 		}
 	}
 	recordCount := 0
+	supersededFileCount, supersededByteCount := l.MeasureSuperseded()
 	for shard, expected := range expectedShards {
+		supersededFileCount -= expected.SupersededFileCount
+		supersededByteCount -= expected.SupersededByteCount
 		actual := l.ShardSummary(uint32(shard))
 		expected.LastAddedTime = actual.LastAddedTime
 		if actual != expected {
@@ -150,6 +153,9 @@ func verifyIndex(t *testing.T, l *ledger.Ledger) error {
 		if err != nil {
 			return err
 		}
+	}
+	if supersededFileCount != 0 || supersededByteCount != 0 {
+		t.Fatalf("epoch=%d: MeasureSuperseded differs from the shards by fileCount=%d and byteCount=%d", state.Header.Epoch, supersededFileCount, supersededByteCount)
 	}
 	if recordCount != len(versions) {
 		t.Fatalf("epoch=%d: the shards hold %d records, expected %d", state.Header.Epoch, recordCount, len(versions))

@@ -51,20 +51,29 @@ func packSummary(s ShardSummary) packedSummary {
 type shardTable struct {
 	mutex     sync.RWMutex
 	summaries []packedSummary
+	// supersededFileCount and supersededByteCount are the sums over summaries, which every status request needs.
+	supersededFileCount, supersededByteCount int64
+}
+
+func (t *shardTable) setSummary(shard uint32, packed packedSummary) {
+	t.supersededFileCount += int64(packed[4] - t.summaries[shard][4])
+	t.supersededByteCount += int64(packed[5] - t.summaries[shard][5])
+	t.summaries[shard] = packed
 }
 
 func (t *shardTable) load(db *database, shardCount int) error {
-	t.summaries = make([]packedSummary, shardCount)
+	t.summaries, t.supersededFileCount, t.supersededByteCount = make([]packedSummary, shardCount), 0, 0
 	return db.scan([]byte(shardPrefix), makePrefixEnd(shardPrefix), func(key, value []byte) (bool, error) {
 		key = key[len(shardPrefix):]
 		if len(key) != 4 || uint64(binary.BigEndian.Uint32(key)) >= uint64(shardCount) {
 			return false, fmt.Errorf("the shard is not below shardCount=%d", shardCount)
 		}
-		packed := &t.summaries[binary.BigEndian.Uint32(key)]
+		var packed packedSummary
 		extension, err := parseNumbers(value, packed[:4])
 		if len(extension) > 0 {
 			_, err = parseNumbers(extension, packed[4:])
 		}
+		t.setSummary(binary.BigEndian.Uint32(key), packed)
 		return true, err
 	})
 }
@@ -73,7 +82,7 @@ func (t *shardTable) store(changed map[uint32]ShardSummary) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for shard, summary := range changed {
-		t.summaries[shard] = packSummary(summary)
+		t.setSummary(shard, packSummary(summary))
 	}
 }
 
@@ -158,10 +167,7 @@ func drawIndex(random *rand.Rand, weights []float64) (int, bool) {
 
 // MeasureSuperseded totals the distinct objects that are stored only as superseded versions.
 func (l *Ledger) MeasureSuperseded() (fileCount, byteCount int64) {
-	for shard := range l.genesis.Policy.ShardCount() {
-		summary := l.ShardSummary(uint32(shard))
-		fileCount += summary.SupersededFileCount
-		byteCount += summary.SupersededByteCount
-	}
-	return fileCount, byteCount
+	l.shards.mutex.RLock()
+	defer l.shards.mutex.RUnlock()
+	return l.shards.supersededFileCount, l.shards.supersededByteCount
 }
