@@ -9,9 +9,11 @@ SOAK_SEED ?= 1
 SOAK_DIRECTORY ?= /var/tmp/mirrormesh-soak
 # Single-goroutine bulk tests are built only without the race detector, which slows them tenfold.
 UNRACED_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*_test.go' '^//go:build .*!race' .)))
+# Each name ends with a release and its latest format.
+UPGRADE_TESTS := test-upgrade-3b09a2e-1 test-upgrade-420af68-2 test-upgrade-29ef398-3
 GOLANGCI_LINT := .tools/golangci-lint
 
-.PHONY: test-upgrades lint-python test-environment benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
+.PHONY: $(UPGRADE_TESTS) test-upgrades lint-python test-environment benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -32,10 +34,10 @@ test: build
 	$(if $(UNRACED_PACKAGES),go test -shuffle=on -timeout 80m $(UNRACED_PACKAGES))
 
 # Upgrades a running mesh from each release, with the latest format of that release. It needs the Git history.
-test-upgrades:
-	go test ./test/compatibility -count=1 -timeout 30m -run Upgrade -release 3b09a2e -format 1
-	go test ./test/compatibility -count=1 -timeout 30m -run Upgrade -release 420af68 -format 2
-	go test ./test/compatibility -count=1 -timeout 30m -run Upgrade -release 29ef398 -format 3
+test-upgrades: $(UPGRADE_TESTS)
+
+$(UPGRADE_TESTS): test-upgrade-%:
+	go test ./test/compatibility -count=1 -timeout 30m -run Upgrade -release $(firstword $(subst -, ,$*)) -format $(lastword $(subst -, ,$*))
 
 # Measures the table of docs/development/performance.md with its peers. benchmarks/run.sh lists the variables.
 benchmark: build
