@@ -33,7 +33,7 @@ All servers killed for 10 s: `--duration 50s --rate 0.5 --event kill-all --event
 | 5 to 15 | 22,137; 10,527; 8,802 | 1,915; 1,450; over 1% failed |
 | 15 to 25 | 11,216; 1,627; 1,627 | 326; 231; over 1% failed |
 
-The goal of 1,000 ms is missed. Reads that are scheduled at the restart take 5 to 8 s, and their backlog reaches into the first window. That was not traced.
+The goal of 1,000 ms is missed. Reads that are scheduled at the restart take 5 to 8 s, and their backlog reaches into the first window. [A later entry](reads-after-a-restart-of-all.md) traces that.
 In the third run the sandbox's CPUs waited 421 s for the host's, against 2 to 15 s in the other five. The mesh did not recover before the load ended, and mirrors refused reads as busy.
 Whether 29ef398 or an undisturbed machine would do the same with that seed was not measured.
 
