@@ -40,6 +40,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/receiver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repairer"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -153,7 +154,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 	policy, storage := s.policy, s.storage
 	s.inbound = inbound.NewLimiter(int64(storage.ReceiveBytesPerSecond))
 	s.Holdings, err = holdings.New(holdings.Config{
-		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, Ledger: s.Ledger,
+		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Server: n.key.Public(), Policy: policy, Ledger: s.Ledger,
 		QuotaBytes: int64(storage.Quota), AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),
 		FindUncommittedPurges: func(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error) {
 			if !s.Ledger.IsDiskFull() {
@@ -162,7 +163,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 			return s.catalog.FindNewerPurges(ctx, state)
 		},
 		HasAbandonedLedger: n.abandoned.exist,
-		Ready:              s.Catchup.Ready(), Inbound: s.inbound, FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
+		Ready:              s.Catchup.Ready(), FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -257,7 +258,9 @@ func (n *node) buildGateway(s *Services) (err error) {
 		Logger: n.logger, Metrics: s.metrics,
 	})
 	routes := http.NewServeMux()
-	routes.Handle("POST "+protocol.UploadRoute, s.Holdings)
+	routes.Handle("POST "+protocol.UploadRoute, receiver.New(receiver.Config{
+		ArchiveID: s.ArchiveID, Key: n.key, Policy: s.policy, Ledger: s.Ledger, Storage: s.Holdings, Inbound: s.inbound, Logger: n.logger, Metrics: s.metrics,
+	}))
 	routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
 	routes.Handle("POST "+challenge.Route, s.Auditor)
 	routes.Handle(apiPattern, apiHandler)

@@ -40,14 +40,14 @@ func (s *Service) SetDraining(isDraining bool) error {
 	return nil
 }
 
-// refusesUploads reports whether the server is draining, and saves can do without it. After [Service.FinishDrain] only
+// RefusesUploads reports whether the server is draining, and saves can do without it. After [Service.FinishDrain] only
 // the membership decides that. Each save then has the receipt of another operator too, so none depends on this server alone.
-func (s *Service) refusesUploads() bool {
+func (s *Service) RefusesUploads() bool {
 	if !s.IsDraining() || s.admitDuringDrain() {
 		return false
 	}
 	members := s.config.Ledger.Current().Members
-	own := members.FindServerOperator(s.config.Key.Public())
+	own := members.FindServerOperator(s.config.Server)
 	var others []int
 	for index := range members.Operators {
 		if index != own && len(members.ActiveServers(index)) > 0 {

@@ -17,7 +17,7 @@ func newDrainingHarness(t *testing.T) *harness {
 	h := newHarness(t)
 	h.archive = membershiptest.NewWithPolicy(3, 6, h.config.Policy)
 	h.ledger = ledgertest.Open(t, h.archive)
-	h.config.ArchiveID, h.config.Key, h.config.Ledger = h.archive.ID, h.archive.ServerKeys[0], h.ledger
+	h.config.ArchiveID, h.config.Server, h.config.Ledger = h.archive.ID, h.archive.ServerKeys[0].Public(), h.ledger
 	h.open()
 	requireError(t, h.SetDraining(true), nil)
 	return h

@@ -133,7 +133,7 @@ func TestDrainingServerSignsOnlyReceiptsThatEverySaveNeeds(t *testing.T) {
 		h := newHarness(t)
 		h.archive = membershiptest.NewWithPolicy(operatorCount, operatorCount, h.config.Policy)
 		h.ledger = ledgertest.Open(t, h.archive)
-		h.config.ArchiveID, h.config.Key, h.config.Ledger = h.archive.ID, h.archive.ServerKeys[0], h.ledger
+		h.config.ArchiveID, h.config.Server, h.config.Ledger = h.archive.ID, h.archive.ServerKeys[0].Public(), h.ledger
 		h.open()
 		requireError(t, h.SetDraining(true), nil)
 		response, _ := h.post(h.encodeFullUpload(h.newObjects(1, 100)...))

@@ -25,6 +25,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/receiver"
 )
 
 // largeSize is above the size from which a tree is stored.
@@ -33,6 +34,7 @@ const largeSize = 200_000
 // harness is one server's storage with a real ledger.
 type harness struct {
 	*holdings.Service
+	*receiver.Receiver
 	t        testing.TB
 	archive  membershiptest.Archive
 	ledger   *ledgertest.Ledger
@@ -52,7 +54,7 @@ func newHarness(t testing.TB, adjustments ...func(*membership.Policy)) *harness 
 	}
 	archive := membershiptest.NewWithPolicy(1, 1, policy)
 	h := &harness{t: t, archive: archive, ledger: ledgertest.Open(t, archive), contents: map[content.ID][]byte{}, stop: func() {}}
-	h.config = holdings.Config{DataDirectory: t.TempDir(), ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: policy, Ledger: h.ledger}
+	h.config = holdings.Config{DataDirectory: t.TempDir(), ArchiveID: archive.ID, Server: archive.ServerKeys[0].Public(), Policy: policy, Ledger: h.ledger}
 	t.Cleanup(func() { h.stop() })
 	return h
 }
@@ -70,6 +72,7 @@ func (h *harness) open() {
 	service, err := holdings.New(h.config)
 	requireError(h.t, err, nil)
 	h.Service = service
+	h.Receiver = receiver.New(receiver.Config{ArchiveID: h.config.ArchiveID, Key: h.archive.ServerKeys[0], Policy: h.config.Policy, Ledger: h.config.Ledger, Storage: service})
 }
 
 // start opens and runs a service, and assigns it every shard.
@@ -131,7 +134,7 @@ func (h *harness) publish(count, size int) []content.Object {
 }
 
 func (h *harness) newOffer(objects ...content.Object) protocol.UploadOffer {
-	return protocol.UploadOffer{Server: h.config.Key.Public(), LastValidEpoch: h.ledger.Current().Header.Epoch + 3, Objects: objects}
+	return protocol.UploadOffer{Server: h.config.Server, LastValidEpoch: h.ledger.Current().Header.Epoch + 3, Objects: objects}
 }
 
 func (h *harness) encodeUpload(key signing.PrivateKey, offer protocol.UploadOffer, included ...uint32) []byte {

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	storedObjects, storedBytes, damagedObjects, deletedObjects, evictedObjects, receipts, refusedUploads prometheus.Counter
+	storedObjects, storedBytes, damagedObjects, deletedObjects, evictedObjects prometheus.Counter
 }
 
 func newMetrics(s *Service) metrics {
@@ -42,7 +42,5 @@ func newMetrics(s *Service) metrics {
 		damagedObjects: newCounter("damaged_objects_total", "Stored files that were unreadable or had other bytes."),
 		deletedObjects: newCounter("deleted_objects_total", "Orphaned, retired and surplus objects deleted."),
 		evictedObjects: newCounter("evicted_objects_total", "Surplus objects deleted."),
-		receipts:       newCounter("receipts_total", "Storage receipts signed."),
-		refusedUploads: newCounter("refused_uploads_total", "Uploads that were refused or failed."),
 	}
 }

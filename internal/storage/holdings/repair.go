@@ -194,19 +194,6 @@ func (w *writer) add(object content.Object, data io.Reader) error {
 	return nil
 }
 
-// addStored reports whether the store has an intact copy of object, which the next commit covers.
-func (w *writer) addStored(object content.Object) (isStored bool, err error) {
-	w.service.recordUpload(object.ID)
-	err = w.batch.AddStored(object)
-	if errors.Is(err, objectstore.ErrDamaged) {
-		return false, w.service.recordLoss(object.ID, err)
-	}
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
 func (w *writer) commit() error {
 	ids, byteCount, s := w.ids, w.byteCount, w.service
 	w.ids, w.byteCount = nil, 0

@@ -3,9 +3,9 @@ package holdings
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +21,9 @@ const (
 	// maxSuspendedCount bounds the interrupted objects. Each holds a goroutine, two files and its reserved space.
 	maxSuspendedCount = 64
 )
+
+// ErrPartLost is wrapped by the error for a resumed write whose earlier bytes are gone or damaged.
+var ErrPartLost = errors.New("the upload cannot be resumed")
 
 var errUploadAbandoned = errors.New("the interrupted upload was not resumed")
 
@@ -196,7 +199,7 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 		incoming = nil
 	}
 	if incoming == nil && offset > 0 {
-		return newUploadError(http.StatusConflict, "this server no longer has object %s up to offset=%d", object.ID, offset)
+		return fmt.Errorf("%w: this server no longer has object %s up to offset=%d", ErrPartLost, object.ID, offset)
 	}
 	if incoming == nil {
 		incoming = w.service.startIncomingObject(object, w.pin.LastValidEpoch())
@@ -216,7 +219,7 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 	w.batch = incoming.batch
 	w.batch.LastValidEpoch = w.pin.LastValidEpoch()
 	if incoming.isRestored && errors.Is(incoming.err, content.ErrMismatch) { // A power loss may have damaged the part.
-		return newUploadError(http.StatusConflict, "object %s does not match its hashes after it was resumed at offset=%d", object.ID, offset)
+		return fmt.Errorf("%w: object %s does not match its hashes after it was resumed at offset=%d", ErrPartLost, object.ID, offset)
 	}
 	if incoming.err != nil {
 		return incoming.err

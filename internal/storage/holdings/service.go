@@ -1,9 +1,8 @@
-// Package holdings keeps a server's inventory true: it receives uploads and repairs, follows the
+// Package holdings keeps a server's inventory true: it stores uploads and repairs, follows the
 // ledger, finds damage, and deletes what is no longer needed. docs/design/storage.md describes it.
 //
 // Invariants: a chunk proof leaves this package only after it was verified, and a failure to make
-// one is returned only after the inventory has stopped covering the object. A receipt is signed only
-// after its objects are checked, synced and pinned. An object that the ledger does not know is
+// one is returned only after the inventory has stopped covering the object. An object that the ledger does not know is
 // deleted only when its pin expires or an adopted tree has it, so an old or empty ledger loses nothing.
 package holdings
 
@@ -25,7 +24,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -53,8 +51,8 @@ type Config struct {
 	// DataDirectory must exist.
 	DataDirectory string
 	ArchiveID     signing.Hash
-	// Key signs receipts.
-	Key    signing.PrivateKey
+	// Server is this server's key.
+	Server signing.PublicKey
 	Policy membership.Policy
 	Ledger Ledger
 	// Ready, if set, is closed when the ledger has caught up. No retired or purged object is deleted before.
@@ -70,8 +68,7 @@ type Config struct {
 	AdoptDirectories []string
 	// ScrubBytesPerSecond is the read rate of the background scrub; 0 is 4 MiB/s.
 	ScrubBytesPerSecond int64
-	// Inbound caps the rate of uploads. It, Logger and Metrics may be nil.
-	Inbound *inbound.Limiter
+	// Logger and Metrics may be nil.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	// FileSystem replaces the real disk in tests.
@@ -132,14 +129,11 @@ type Service struct {
 	// mayHaveStaleLinks is set from a change of the adopted directories until a walk has succeeded.
 	mayHaveStaleLinks atomic.Bool
 	// isAdopting holds repairs back until the adopted trees were read, to avoid second copies.
-	isAdopting     atomic.Bool
-	scrubCount     atomic.Int32
-	scrubSlot      chan struct{}
-	adoptSlot      chan struct{}
-	uploadSlots    chan struct{}
-	runningUploads uploadRegistry
-	suspended      suspendedObjects
-	receipted      receiptedLists
+	isAdopting atomic.Bool
+	scrubCount atomic.Int32
+	scrubSlot  chan struct{}
+	adoptSlot  chan struct{}
+	suspended  suspendedObjects
 
 	damageTrigger, claimScanTrigger, adoptTrigger, evictTrigger, ownCopyTrigger, treeTrigger trigger
 }
@@ -172,7 +166,7 @@ func New(config Config) (*Service, error) {
 		environment: shared, pins: pinKeeper{shared},
 		suspects: map[content.ID]bool{},
 		surplus:  map[uint32]*surplusShard{}, uploadTimes: map[uint32]time.Time{},
-		scrubSlot: make(chan struct{}, 1), adoptSlot: make(chan struct{}, 1), uploadSlots: make(chan struct{}, maxUploadCount),
+		scrubSlot: make(chan struct{}, 1), adoptSlot: make(chan struct{}, 1),
 		damageTrigger: make(trigger, 1), claimScanTrigger: make(trigger, 1),
 		adoptTrigger: make(trigger, 1), evictTrigger: make(trigger, 1), ownCopyTrigger: make(trigger, 1),
 		treeTrigger: make(trigger, 1),

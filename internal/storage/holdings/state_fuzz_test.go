@@ -34,7 +34,7 @@ func FuzzStateFile(f *testing.F) {
 		}
 		inventory := service.Inventory()
 		statement := attestation.Statement{Sequence: 1, Epoch: inventory.Epoch, Inventory: inventory}
-		_, err = attestation.Sign(config.Key, config.ArchiveID, statement)
+		_, err = attestation.Sign(h.archive.ServerKeys[0], config.ArchiveID, statement)
 		requireError(t, err, nil)
 	})
 }

@@ -21,7 +21,7 @@ func (f *fixture) requireUploadStatus(data string, expected int) {
 	offer := protocol.UploadOffer{Server: f.config.Server, LastValidEpoch: 3, Objects: []content.Object{content.DescribeBytes([]byte(data))}}
 	header := protocol.EncodeUploadHeader(protocol.UploadHeader{Offer: signing.Sign(f.archive.PublisherKey, f.archive.ID, offer), Included: []uint32{0}})
 	response := httptest.NewRecorder()
-	f.holdings.ServeHTTP(response, httptest.NewRequest(http.MethodPost, protocol.UploadRoute, bytes.NewReader(append(header, data...))))
+	f.receiver.ServeHTTP(response, httptest.NewRequest(http.MethodPost, protocol.UploadRoute, bytes.NewReader(append(header, data...))))
 	result, _ := signing.Decode[protocol.UploadResult](response.Body.Bytes()) // A refusal is text.
 	if hasReceipt := result.Receipt != nil; response.Code != expected || hasReceipt != (expected == http.StatusOK) {
 		f.t.Errorf("%s: status=%d hasReceipt=%t, expected status=%d", data, response.Code, hasReceipt, expected)

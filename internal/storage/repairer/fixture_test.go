@@ -21,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/receiver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -42,6 +43,7 @@ type fixture struct {
 	table         *placement.Table
 	ledger        *ledgertest.Ledger
 	holdings      *holdings.Service
+	receiver      *receiver.Receiver
 	dataDirectory string
 
 	mutex    sync.Mutex
@@ -81,12 +83,13 @@ func openFixture(t *testing.T, archive membershiptest.Archive, serverIndex int, 
 		dataDirectory: t.TempDir(), contents: map[content.ID][]byte{}, failed: map[int]bool{}, epochs: map[int]uint64{},
 	}
 	storage, err := holdings.New(holdings.Config{
-		DataDirectory: f.dataDirectory, ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: f.ledger, QuotaBytes: quotaBytes,
+		DataDirectory: f.dataDirectory, ArchiveID: archive.ID, Server: key.Public(), Policy: policy, Ledger: f.ledger, QuotaBytes: quotaBytes,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	f.holdings = storage
+	f.receiver = receiver.New(receiver.Config{ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: f.ledger, Storage: storage})
 	f.Service, err = New(Config{
 		Server: key.Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot,
 		Network: failingNetwork{},

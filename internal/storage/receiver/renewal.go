@@ -1,4 +1,4 @@
-package holdings
+package receiver
 
 import (
 	"slices"
@@ -42,13 +42,4 @@ func (r *receiptedLists) contains(objectsHash signing.Hash) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Contains(r.hashes, objectsHash)
-}
-
-// isRenewable reports whether this process has signed a receipt for objects, and still stores each.
-func (s *Service) isRenewable(objectsHash signing.Hash, objects []content.Object) bool {
-	isAbsent := func(object content.Object) bool {
-		isPresent, _ := s.store.Has(object) // The full check reports an error.
-		return !isPresent || s.store.IsAdopted(object.ID)
-	}
-	return s.receipted.contains(objectsHash) && !slices.ContainsFunc(objects, isAbsent)
 }
