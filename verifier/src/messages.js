@@ -102,7 +102,7 @@ export const certificate = structure({
 export const authority = structure({ adminKeys: list(key), adminThreshold: uint64, voters: list(key), operatorKeys: list(key) });
 
 export const recovery = structure({
-  record: structure({ generation: uint64, baseHash: hash, superseded: optional(list(hash)), removedServers: optional(list(key)) }),
+  record: structure({ generation: uint64, baseHash: hash, superseded: optional(list(hash)), removedServers: optional(list(key)), usesOperatorKeys: flag }),
   base: certificate,
   authorities: optional(list(authority)),
   baseMembers: optional(membership),
@@ -150,6 +150,7 @@ export const attestation = structure({
     incomplete: optional(nonEmptyShardSet),
     gaps: optional(list(tuple({ firstShard: uint32, firstEpoch: uint64, lastEpoch: uint64 }))),
     retained: optional(bytes()),
+    retainedHash: optional(hash),
   }),
   verdicts: optional(list(verdict)),
   repairs: optional(list(repair)),
