@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,8 +13,11 @@ import (
 
 // MergeOptions configures [Publisher.MergeAbandonedHistories].
 type MergeOptions struct {
-	// FetchPlan decodes into plan the JSON with which the server's admin listener plans the next step.
-	FetchPlan func(ctx context.Context, plan any) error
+	// FetchPlan sends choices as JSON to the server's admin listener, and decodes into plan its next step.
+	FetchPlan func(ctx context.Context, choices, plan any) error
+	// Overwrite lists the files and directories in which the lost replacements, deletions and retirements are repeated,
+	// and Keep those in which the archive's versions stay. "/" is the root, and the longest match applies.
+	Overwrite, Keep []string
 	// FindLocalCopy returns the file in which that server may store the content with id.
 	FindLocalCopy func(id Hash) string
 	// SkipMissing gives up the files that no reachable server stores.
@@ -29,6 +33,8 @@ type MergeResult struct {
 	Saved        []string `json:"saved"`
 	Deleted      []string `json:"deleted"`
 	Retired      []string `json:"retired"`
+	// Undecided lists the lost changes that would end a version at a path that neither Overwrite nor Keep matches.
+	Undecided []UndecidedChange `json:"undecided"`
 	// Missing lists the files that no reachable server stores.
 	Missing   []string        `json:"missing"`
 	Conflicts []MergeConflict `json:"conflicts"`
@@ -36,7 +42,18 @@ type MergeResult struct {
 	OtherChanges []string `json:"other_changes"`
 }
 
-// MergeConflict is a path that both histories have changed. The archive keeps its own state.
+// UndecidedChange is a lost change of a version that a later publication may have confirmed as unchanged.
+type UndecidedChange struct {
+	Path string `json:"path"`
+	// Change is "replaced", "deleted" or "retired".
+	Change string `json:"change"`
+}
+
+func newUndecidedChange(operation changeset.Operation) UndecidedChange {
+	return UndecidedChange{operation.Path, map[changeset.Kind]string{changeset.Replace: "replaced", changeset.Delete: "deleted", changeset.Retire: "retired"}[operation.Kind]}
+}
+
+// MergeConflict is a path that both histories have changed, or that [MergeOptions.Keep] matches. The archive keeps its own state.
 type MergeConflict struct {
 	Path string `json:"path"`
 	// SavedAs is the path of the lost version, or empty if the abandoned history deleted or retired Path.
@@ -60,16 +77,23 @@ func (r *MergeResult) addHistory(plan merge.Plan) {
 type historyMerge struct {
 	*publication
 	options MergeOptions
+	choices merge.Choices
 	sources lostSources
 	result  MergeResult
 }
 
 // MergeAbandonedHistories repeats the changes of files that one server has confirmed and a recovery has lost, and then
-// records those histories as merged, which lets every server release them. The key must have no prefixes. If a file is
-// missing, the error is [ErrUnavailable] and that history is unchanged. Calling it again is harmless, and resumes.
+// records those histories as merged, which lets every server release them. The key must have no prefixes. If a change is undecided,
+// the error is [ErrConflict]. If a file is missing, it is [ErrUnavailable]. Nothing of that history is then merged. Calling it again is harmless, and resumes.
 func (p *Publisher) MergeAbandonedHistories(ctx context.Context, options MergeOptions) (MergeResult, error) {
 	m := &historyMerge{publication: &publication{Publisher: p}, options: options, sources: lostSources{publisher: p, findLocalCopy: options.FindLocalCopy}}
-	_, err := p.findEpoch(ctx, 0)
+	var overwriteErr, keepErr error
+	m.choices.Overwrite, overwriteErr = parseDirectories(options.Overwrite)
+	m.choices.Keep, keepErr = parseDirectories(options.Keep)
+	err := cmp.Or(overwriteErr, keepErr)
+	if err == nil {
+		_, err = p.findEpoch(ctx, 0)
+	}
 	if err == nil {
 		m.members, err = p.fetchAuthorizedMembership(ctx, "")
 	}
@@ -85,11 +109,22 @@ func (p *Publisher) MergeAbandonedHistories(ctx context.Context, options MergeOp
 	return m.result, err
 }
 
+func parseDirectories(arguments []string) (paths []string, _ error) {
+	for _, argument := range arguments {
+		path, err := parseDirectory(argument)
+		if err != nil {
+			return nil, err
+		}
+		paths = append(paths, path)
+	}
+	return paths, nil
+}
+
 // fetchPlan returns a plan that rests on every epoch that the client has verified.
 func (m *historyMerge) fetchPlan(ctx context.Context) (merge.Plan, error) {
 	minEpoch := m.client.Epoch().Number
 	return retryUnavailable(ctx, m.Timeout, func(ctx context.Context) (plan merge.Plan, _ error) {
-		if err := m.options.FetchPlan(ctx, &plan); err != nil || plan.Epoch >= minEpoch {
+		if err := m.options.FetchPlan(ctx, m.choices, &plan); err != nil || plan.Epoch >= minEpoch {
 			return plan, err
 		}
 		return plan, fmt.Errorf("%w: the server has epoch=%d, expected at least %d", ErrUnavailable, plan.Epoch, minEpoch)
@@ -101,8 +136,13 @@ func (m *historyMerge) runStep(ctx context.Context) (isDone bool, _ error) {
 	if err != nil || plan.Directory == "" {
 		return true, err
 	}
-	// Nothing changes before every file is found: a history that is merged in part must not count as merged,
-	// and an older holder's merge would then undo that part.
+	// Nothing changes before every change is decided and every file is found: a history that is merged in part
+	// must not count as merged, and an older holder's merge would then undo that part.
+	m.result.Undecided = convertSlice(plan.Undecided, newUndecidedChange)
+	if len(plan.Undecided) > 0 && !m.options.DryRun {
+		return false, fmt.Errorf("%w: %d lost changes would end a version that a later publish may have confirmed, such as %q; "+
+			"repeat them with --overwrite PATH, or decline them with --keep PATH", ErrConflict, len(plan.Undecided), plan.Undecided[0].Path)
+	}
 	missing, err := m.sources.locateObjects(ctx, plan.Additions)
 	m.result.Missing = append(m.result.Missing, missing...)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
@@ -21,23 +22,28 @@ func newRecoverMergeCommand(global *globalOptions) *cobra.Command {
 		Use: "merge", Short: "Publish again the changes that a recovery has lost", Args: cobra.NoArgs,
 		Long: `Publish again the changes of files that this running server had confirmed, and a recovery has lost.
 
-A path that the archive has not changed since gets its last lost state. Otherwise the lost file is saved under
-recovered/. Files are read from any server that has kept them. Afterwards each server deletes its abandoned
-ledger, unless that has later changes: run the command there too. Review the result of --dry-run first, since
-former voters can forge a lost history.`,
-		Example: "  mirrormesh recover merge --config /etc/mirrormesh/config.toml --key publisher.key --dry-run",
+Lost additions return by themselves. A lost replacement, deletion or retirement would end a version that a later
+publish may have confirmed, so the command lists those and changes nothing until --overwrite or --keep names each.
+A lost file whose path the archive has changed or keeps is saved under recovered/.
+
+Files are read from any server that has kept them. Afterwards each server deletes its abandoned ledger, unless that
+has later changes: run the command there too. Review --dry-run first, since former voters can forge a lost history.`,
+		Example: "  mirrormesh recover merge --config /etc/mirrormesh/config.toml --key publisher.key --dry-run\n" +
+			"  mirrormesh recover merge --config /etc/mirrormesh/config.toml --key publisher.key --overwrite / --keep survey/2026",
 	}
 	command.Flags().StringVar(&keyFile, "key", "", "sign with the publisher key in `FILE`, which must have no prefixes")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the changes only")
 	command.Flags().BoolVar(&options.SkipMissing, "skip-missing", false, "give up, for good, the files that no reachable server stores")
+	command.Flags().StringArrayVar(&options.Overwrite, "overwrite", nil, "repeat the lost replacements, deletions and retirements in the file or directory `PATH`; may be repeated")
+	command.Flags().StringArrayVar(&options.Keep, "keep", nil, "keep the archive's versions in the file or directory `PATH`; may be repeated, and the longest match applies")
 	_ = command.MarkFlagRequired("key") // It fails only for an unknown flag.
 	return attachLocalServer(command, func(command *cobra.Command, server *localServer, _ []string) error {
 		key, err := client.LoadKey(keyFile)
 		if err != nil {
 			return err
 		}
-		options.FetchPlan = func(ctx context.Context, plan any) error {
-			return server.call(ctx, http.MethodGet, node.ControlMergeRoute, plan)
+		options.FetchPlan = func(ctx context.Context, choices, plan any) error {
+			return server.send(ctx, http.MethodPost, node.ControlRecoverMergeRoute, textfile.EncodeJSON(choices), plan)
 		}
 		options.FindLocalCopy = func(id client.Hash) string { return objectstore.FormatObjectPath(server.config.DataDirectory, id) }
 		if global.archiveFile == "" && os.Getenv(archiveVariable) == "" {
@@ -45,7 +51,7 @@ former voters can forge a lost history.`,
 		}
 		return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 			result, err := archive.NewPublisher(key).MergeAbandonedHistories(command.Context(), options)
-			if err != nil && len(result.Missing) == 0 {
+			if err != nil && len(result.Missing)+len(result.Undecided) == 0 {
 				return err
 			}
 			return errors.Join(err, global.printResult(command, result, func(output io.Writer) { printMerge(output, result, options.DryRun, err == nil) }))
@@ -56,14 +62,17 @@ former voters can forge a lost history.`,
 func printMerge(output io.Writer, result client.MergeResult, isDryRun, isComplete bool) {
 	for index, paths := range [][]string{result.Retired, result.Deleted, result.Saved, result.Missing} {
 		for _, path := range paths {
-			printLine(output, "%-8s  %s", []string{"retired", "deleted", "saved", "missing"}[index], escapeText(path))
+			printLine(output, "%-9s  %s", []string{"retired", "deleted", "saved", "missing"}[index], escapeText(path))
 		}
+	}
+	for _, change := range result.Undecided {
+		printLine(output, "undecided  %s: the lost history %s it", escapeText(change.Path), change.Change)
 	}
 	for _, conflict := range result.Conflicts {
 		if conflict.SavedAs == "" {
-			printLine(output, "conflict  %s: the lost history deleted or retired it, and the archive has changed it since; it stays", escapeText(conflict.Path))
+			printLine(output, "conflict   %s: the archive keeps its version, which the lost history deleted or retired", escapeText(conflict.Path))
 		} else {
-			printLine(output, "conflict  %s: the archive has changed it since; the lost version is %s", escapeText(conflict.Path), escapeText(conflict.SavedAs))
+			printLine(output, "conflict   %s: the archive keeps its own state; the lost version is %s", escapeText(conflict.Path), escapeText(conflict.SavedAs))
 		}
 	}
 	if len(result.OtherChanges) > 0 {

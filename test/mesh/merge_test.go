@@ -33,10 +33,12 @@ func TestMergeReturnsTheLostSavesFromEveryHolder(t *testing.T) {
 	mesh.hasFormerCheats = true // On the lost history, a server takes the challenges for other files as invalid.
 	servers, key := mesh.State().Servers, mesh.State().PublisherKey
 	large := strings.Repeat("large", 1<<20)
-	mesh.publishVersion(map[string][]byte{"replaced": []byte("1"), "deleted": []byte("2"), "retired": []byte("3"), "contested": []byte("4")})
+	mesh.publishVersion(map[string][]byte{"replaced": []byte("1"), "deleted": []byte("2"), "retired": []byte("3"), "contested": []byte("4"), "confirmed": []byte("5")})
 	mesh.require(mesh.Backup(testnet.Names(servers[:2])...))
 	mesh.publishVersion(map[string][]byte{"replaced": []byte("interim")}, "--replace", "--keep-extra")
-	mesh.run("retire", "store/retired", "--key", key, "--reason", "withdrawn", "--yes")
+	for _, path := range []string{"store/retired", "store/confirmed"} {
+		mesh.run("retire", path, "--key", key, "--reason", "withdrawn", "--yes")
+	}
 	mesh.publishVersion(map[string][]byte{
 		"replaced": []byte("final"), "contested": []byte("lost"), "large": []byte(large), "empty": nil, "destroyed": []byte("destroyed"),
 	}, "--replace", "--delete")
@@ -61,10 +63,15 @@ func TestMergeReturnsTheLostSavesFromEveryHolder(t *testing.T) {
 	}
 	mesh.waitForAbandonedLedgers(returning, 1)
 	mesh.publishVersion(map[string][]byte{"contested": []byte("later")}, "--replace", "--keep-extra")
+	mesh.publishVersion(map[string][]byte{"confirmed": []byte("5")}, "--keep-extra") // It finds the file unchanged.
 
 	merge := []string{"recover", "merge", "--config", returning[0].ConfigFile, "--key"}
 	listing := string(mesh.run("ls", "-r"))
 	mesh.requireExitCode(1, "not a publisher", append(merge, laboratoryKey)...)
+	mesh.requireExitCode(1, `"store/confirmed"`, append(merge, key, "--skip-missing")...)
+	mesh.requireText(mesh.run(append(merge, key, "--skip-missing", "--dry-run")...), "undecided store/confirmed", "undecided store/deleted", "undecided store/replaced")
+	mesh.requireExitCode(1, `"store/misspelled"`, append(merge, key, "--skip-missing", "--overwrite", "/", "--keep", "store/misspelled")...)
+	merge = slices.Insert(merge, 2, "--overwrite", "store/", "--keep", "store/confirmed")
 	mesh.requireExitCode(5, `"store/destroyed"`, append(merge, key)...)
 	mesh.requireText(mesh.run(append(merge, key, "--skip-missing", "--dry-run")...), "saved store/large", "missing store/destroyed", "Nothing was changed")
 	if actual := string(mesh.run("ls", "-r")); actual != listing {
@@ -72,11 +79,11 @@ func TestMergeReturnsTheLostSavesFromEveryHolder(t *testing.T) {
 	}
 	var result client.MergeResult
 	mesh.require(json.Unmarshal(mesh.run(append(merge, key, "--skip-missing", "--json")...), &result))
-	if len(result.Conflicts) != 1 || !slices.Equal(result.Missing, []string{"store/destroyed"}) || !strings.Contains(strings.Join(result.OtherChanges, ""), "Lost laboratory") {
-		t.Fatalf("result=%+v, expected one conflict, one missing file and the lost publisher", result)
+	if len(result.Conflicts) != 2 || !slices.Equal(result.Missing, []string{"store/destroyed"}) || !strings.Contains(strings.Join(result.OtherChanges, ""), "Lost laboratory") {
+		t.Fatalf("result=%+v, expected two conflicts, one missing file and the lost publisher", result)
 	}
 	for reference, expected := range map[string]string{
-		"store/replaced": "final", "store/contested": "later", result.Conflicts[0].SavedAs: "lost", "store/large": large, "store/empty": "",
+		"store/replaced": "final", "store/contested": "later", "store/confirmed": "5", result.Conflicts[1].SavedAs: "lost", "store/large": large, "store/empty": "",
 		"blake3:" + content.DescribeBytes([]byte("interim")).ID.String(): "interim",
 	} {
 		if actual := string(mesh.run("get", reference, "-o", "-")); actual != expected {

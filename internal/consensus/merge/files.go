@@ -1,8 +1,8 @@
 // Package merge plans how the changes of an abandoned history return to the archive.
 //
-// Invariants: a plan replaces or deletes a path only while the archive has the content that the
-// abandoned history started from; every lost version that was not retired becomes readable; and a plan
-// depends only on the two states, so repeating an interrupted merge is harmless. Nothing here signs or sends.
+// Invariants: a plan ends a version only at a path that [Choices] overwrites, and replaces or deletes it only while the
+// archive has the content that the abandoned history started from; every lost version that was not retired becomes readable;
+// and a plan depends only on the two states and the choices, so repeating an interrupted merge is harmless. Nothing here signs or sends.
 package merge
 
 import (
@@ -19,15 +19,18 @@ import (
 // RecoveredDirectory receives the lost versions that cannot have their own path.
 const RecoveredDirectory = "recovered"
 
-// Conflict is a path that both histories have changed. The archive keeps its own state.
+// Conflict is a path that both histories have changed, or that [Choices] keeps. The archive keeps its own state.
 type Conflict struct {
 	Path string `json:"path"`
 	// SavedAs is the path of the lost version, or empty if the abandoned history deleted or retired Path.
 	SavedAs string `json:"saved_as,omitempty"`
 }
 
-// FilePlan is the next step of a merge. Apply Removals if there are any, and otherwise Additions; then plan again.
+// FilePlan is the next step of a merge. Apply nothing while an operation is Undecided.
+// Otherwise apply Removals if there are any, or else Additions; then plan again.
 type FilePlan struct {
+	// Undecided holds the operations that would end a version at a path without a choice.
+	Undecided []changeset.Operation `json:"undecided"`
 	Removals  []changeset.Operation `json:"removals"`
 	Additions []changeset.Operation `json:"additions"`
 	Conflicts []Conflict            `json:"conflicts"`
@@ -36,15 +39,15 @@ type FilePlan struct {
 }
 
 // IsDone reports whether the archive has every change that it can take.
-func (p FilePlan) IsDone() bool { return len(p.Removals)+len(p.Additions) == 0 }
+func (p FilePlan) IsDone() bool { return len(p.Undecided)+len(p.Removals)+len(p.Additions) == 0 }
 
 // PlanFiles compares archive, which has table, with the changes of lost after afterEpoch, an epoch of lost that archive has or has merged.
-func PlanFiles(lost, archive manifest.Tree, table manifest.Table, afterEpoch uint64) (FilePlan, error) {
-	p := planner{lost: lost, archive: archive, table: table, afterEpoch: afterEpoch}
+func PlanFiles(lost, archive manifest.Tree, table manifest.Table, afterEpoch uint64, choices Choices) (FilePlan, error) {
+	p := planner{lost: lost, archive: archive, table: table, afterEpoch: afterEpoch, choices: choices, retirements: map[manifest.Key]bool{}}
 	lastPath := ""
 	err := lost.ScanChanged("", manifest.Key{}, afterEpoch, func(entry manifest.Entry) bool {
 		if entry.Path != lastPath {
-			lastPath, p.pathStart = entry.Path, len(p.plan.Removals)
+			lastPath = entry.Path
 			p.planPath(entry.Path)
 		}
 		return p.err == nil
@@ -57,9 +60,10 @@ type planner struct {
 	lost, archive manifest.Tree
 	table         manifest.Table
 	afterEpoch    uint64
+	choices       Choices
 	plan          FilePlan
-	// pathStart is the index in plan.Removals of the first operation for the current path.
-	pathStart int
+	// retirements has the versions whose retirement is planned.
+	retirements map[manifest.Key]bool
 	// err is the first failure to read a tree. The plan is then invalid.
 	err error
 }
@@ -149,11 +153,14 @@ func (p *planner) planFinalState(path string, prior, final manifest.Entry, kept 
 	current := kept.find(manifest.Entry.IsLive)
 	// An earlier step may have retired prior.
 	isUnchanged := current.Object == prior.Object || (!exists(current) && prior.IsRetired())
+	if _, isKept := p.choices.findChoice(path); isKept && exists(current) {
+		isUnchanged = false
+	}
 	switch {
 	case final.Object == current.Object:
 	case isUnchanged && !exists(final):
 		if !prior.IsRetired() {
-			p.addDeletion(current)
+			p.addOperation(changeset.Operation{Kind: changeset.Delete, Path: path, Prior: changeset.VersionOf(current)})
 		}
 	case isUnchanged && !p.hasPathConflict(p.archive, path):
 		p.addVersion(path, final, kept)
@@ -192,21 +199,17 @@ func (p *planner) planRetirement(version manifest.Entry, lost, kept history) {
 }
 
 func (p *planner) addRetirement(version manifest.Entry, reason string) {
-	retirement := changeset.Operation{Kind: changeset.Retire, Path: version.Path, Prior: changeset.VersionOf(version), Reason: reason}
-	isPlanned := func(other changeset.Operation) bool { return other.PriorKey() == retirement.PriorKey() }
-	if !version.IsRetired() && !slices.ContainsFunc(p.plan.Removals[p.pathStart:], isPlanned) {
-		p.plan.Removals = append(p.plan.Removals, retirement)
+	if !version.IsRetired() && !p.retirements[version.Key()] {
+		p.retirements[version.Key()] = true
+		p.addOperation(changeset.Operation{Kind: changeset.Retire, Path: version.Path, Prior: changeset.VersionOf(version), Reason: reason})
 	}
 }
 
-// planCopy saves version under [RecoveredDirectory]. One that was superseded is then deleted, which leaves it readable by hash.
+// planCopy saves version under [RecoveredDirectory].
 func (p *planner) planCopy(version manifest.Entry) {
 	path := p.findCopyPath(version)
-	copies := p.readHistory(p.archive, path)
-	if saved := copies.find(func(entry manifest.Entry) bool { return entry.Object == version.Object }); !exists(saved) {
-		p.addVersion(path, version, copies)
-	} else if saved.IsLive() && !version.IsLive() {
-		p.addDeletion(saved)
+	if len(p.readHistory(p.archive, path)) == 0 {
+		p.addVersion(path, version, nil)
 	}
 }
 
@@ -219,11 +222,22 @@ func (p *planner) addVersion(path string, version manifest.Entry, kept history) 
 	if operation.Prior.IsLive() {
 		operation.Kind = changeset.Replace
 	}
-	p.plan.Additions = append(p.plan.Additions, operation)
+	p.addOperation(operation)
 }
 
-func (p *planner) addDeletion(version manifest.Entry) {
-	p.plan.Removals = append(p.plan.Removals, changeset.Operation{Kind: changeset.Delete, Path: version.Path, Prior: changeset.VersionOf(version)})
+// addOperation is the only writer of the plan's operations. Every kind but an addition ends a version, and needs a choice.
+func (p *planner) addOperation(operation changeset.Operation) {
+	isOverwritten, isKept := p.choices.findChoice(operation.Path)
+	switch isAllowed := operation.Kind == changeset.Add || isOverwritten; {
+	case isAllowed && operation.Kind.HasObject():
+		p.plan.Additions = append(p.plan.Additions, operation)
+	case isAllowed:
+		p.plan.Removals = append(p.plan.Removals, operation)
+	case isKept:
+		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: operation.Path})
+	default:
+		p.plan.Undecided = append(p.plan.Undecided, operation)
+	}
 }
 
 // hasPathConflict reports whether tree has a file under path, or a file in place of a directory above it.
@@ -241,7 +255,7 @@ func (p *planner) hasPathConflict(tree manifest.Tree, path string) (hasConflict 
 	return hasConflict
 }
 
-// findCopyPath returns the path of the copy of version: under [RecoveredDirectory] or, if a file is in its way, under
+// findCopyPath returns the path of the copy of version: under [RecoveredDirectory] or, if another file is or was in its way, under
 // that name with a number. One that would be too long ends with the hash instead.
 func (p *planner) findCopyPath(version manifest.Entry) string {
 	for root, number := RecoveredDirectory, 2; ; root, number = fmt.Sprintf("%s-%d", RecoveredDirectory, number), number+1 {
@@ -250,7 +264,8 @@ func (p *planner) findCopyPath(version manifest.Entry) string {
 		if len(path) > manifest.MaxPathBytes {
 			path = directory + version.Object.ID.String()
 		}
-		if !p.hasPathConflict(p.archive, path) && !p.hasPathConflict(p.lost, path) {
+		copies := p.readHistory(p.archive, path)
+		if (len(copies) == 0 || copies[0].Object == version.Object) && !p.hasPathConflict(p.archive, path) && !p.hasPathConflict(p.lost, path) {
 			return path
 		}
 	}

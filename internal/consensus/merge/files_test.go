@@ -63,13 +63,16 @@ func (b branch) fork(skippedEpochCount uint64) branch {
 	return branch{b.T, &copied}
 }
 
-func (b branch) merge(lost branch, afterEpoch uint64) []Conflict {
+var overwriteAll = Choices{Overwrite: []string{""}}
+
+// merge changes nothing while an operation is undecided.
+func (b branch) merge(lost branch, afterEpoch uint64, choices Choices) FilePlan {
 	for range 4 {
-		plan, err := PlanFiles(lost.Tree, b.Tree, b.Table, afterEpoch)
+		plan, err := PlanFiles(lost.Tree, b.Tree, b.Table, afterEpoch, choices)
 		switch {
 		case err != nil:
-		case plan.IsDone():
-			return plan.Conflicts
+		case plan.IsDone() || len(plan.Undecided) > 0:
+			return plan
 		case len(plan.Removals) > 0:
 			err = b.tryApply(plan.Removals...)
 		default:
@@ -80,7 +83,7 @@ func (b branch) merge(lost branch, afterEpoch uint64) []Conflict {
 		}
 	}
 	b.Fatal("the merge needs more than three steps")
-	return nil
+	return FilePlan{}
 }
 
 func (b branch) listEntries() (entries []manifest.Entry) {
@@ -128,7 +131,7 @@ func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
 		{"retirement and the same content", "!a a=0", "", "!a=0 a=0", 0},
 		{"retired addition", "b=1 !b", "", "a=0", 0},
 		{"retired addition, saved again", "b=1 !b", "b=1", "a=0 b=1", 1},
-		{"superseded addition", "b=1 b=2", "", "a=0 b=2 -recovered/epoch-2/b=1", 0},
+		{"superseded addition", "b=1 b=2", "", "a=0 b=2 recovered/epoch-2/b=1", 0},
 		{"same change", "a=1", "a=1", "-a=0 a=1", 0},
 		{"same change, then retired", "b=1", "b=1 !b", "a=0 !b=1", 0},
 		{"two replacements", "a=1", "a=2", "-a=0 a=2 recovered/epoch-2/a=1", 1},
@@ -138,13 +141,14 @@ func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
 		{"file against a directory", "b=1", "b/c=2", "a=0 b/c=2 recovered/epoch-2/b=1", 1},
 		{"file named recovered", "a=1", "a=2 recovered=3", "-a=0 a=2 recovered=3 recovered-2/epoch-2/a=1", 1},
 		{"lost file named recovered", "a=1 recovered=3", "a=2", "-a=0 a=2 recovered=3 recovered-2/epoch-2/a=1", 1},
+		{"file at the path of the copy", "a=1", "a=2 recovered/epoch-2/a=3", "-a=0 a=2 recovered-2/epoch-2/a=1 recovered/epoch-2/a=3", 1},
 		{"directory against a file", "b/c=1", "b=2", "a=0 b=2 recovered/epoch-2/b/c=1", 1},
 	} {
 		for afterEpoch := range uint64(2) { // The last shared epoch may be unknown.
 			t.Run(fmt.Sprintf("%s/afterEpoch=%d", test.name, afterEpoch), func(t *testing.T) {
 				base := newBranch(t, "a=0")
 				lost, archive := base.fork(0).applySteps(test.lost), base.fork(100).applySteps(test.kept)
-				conflicts := archive.merge(lost, afterEpoch)
+				conflicts := archive.merge(lost, afterEpoch, overwriteAll).Conflicts
 				if actual := archive.describe(selectAll); actual != test.expected || len(conflicts) != test.conflictCount {
 					t.Errorf("versions=%q conflicts=%+v, expected %q and conflictCount=%d", actual, conflicts, test.expected, test.conflictCount)
 				}
@@ -157,8 +161,8 @@ func TestMergeOfANewerHolderRetiresWhatAnOlderOneRestored(t *testing.T) {
 	base := newBranch(t, "a=0")
 	older := base.fork(0).applySteps("b=1 a=2 c=4")
 	newer, archive := older.fork(0).applySteps("!b !a !c"), base.fork(100).applySteps("a=3 c=4")
-	archive.merge(older, 1)
-	archive.merge(newer, older.Header.Epoch)
+	archive.merge(older, 1, overwriteAll)
+	archive.merge(newer, older.Header.Epoch, overwriteAll)
 	if actual, expected := archive.describe(selectAll), "-a=0 a=3 !b=1 c=4 !recovered/epoch-3/a=2"; actual != expected {
 		t.Errorf("versions=%q, expected %q", actual, expected)
 	}
@@ -172,15 +176,51 @@ func (b branch) applyRandomSteps(random *rand.Rand, stepCount int) branch {
 	return b
 }
 
+// A publication that confirms a file as unchanged leaves no trace once its fence has expired.
+func TestMergeEndsAVersionOnlyByChoice(t *testing.T) {
+	const unchanged = "d/a=0 d/b=0 d/c=0 d2=0"
+	for _, test := range []struct {
+		choices        Choices
+		undecidedCount int
+		expected       string
+	}{
+		{Choices{}, 4, unchanged},
+		{Choices{Overwrite: []string{"d"}}, 1, unchanged},
+		{Choices{Keep: []string{""}}, 0, unchanged + " e=1 recovered/epoch-5/d/a=1"},
+		{Choices{Overwrite: []string{""}, Keep: []string{"d"}}, 0, "d/a=0 d/b=0 d/c=0 -d2=0 e=1 recovered/epoch-5/d/a=1"},
+		{Choices{Overwrite: []string{"d"}, Keep: []string{"", "d/b"}}, 0, "-d/a=0 d/a=1 d/b=0 !d/c=0 d2=0 e=1"},
+	} {
+		base := newBranch(t, unchanged)
+		lost, archive := base.fork(0).applySteps("d/a=1 -d/b !d/c -d2 e=1"), base.fork(100)
+		plan := archive.merge(lost, base.Header.Epoch, test.choices)
+		if actual := archive.describe(selectAll); actual != test.expected || len(plan.Undecided) != test.undecidedCount || plan.IsDone() != (test.undecidedCount == 0) {
+			t.Errorf("choices=%q: versions=%q undecided=%+v, expected %q and undecidedCount=%d", test.choices, actual, plan.Undecided, test.expected, test.undecidedCount)
+		}
+	}
+}
+
+func TestChoicesMustNamePathsOfTheArchiveOnce(t *testing.T) {
+	archive := newBranch(t, "directory/a=0 deleted=0 -deleted")
+	for path, isValid := range map[string]bool{"": true, "directory": true, "deleted": true, "direct": false, "directory/b": false, "directory/a": false} {
+		if err := (Choices{Overwrite: []string{"directory/a"}, Keep: []string{path}}).Validate(archive.Tree); (err == nil) != isValid {
+			t.Errorf("path=%q: Validate = %v, expected isValid=%t", path, err, isValid)
+		}
+	}
+}
+
 func TestMergeOfRandomHistoriesLosesNoVersion(t *testing.T) {
-	for seed := range uint64(600) {
+	for index := range uint64(1800) {
+		seed, choices := index/3, []Choices{overwriteAll, {Keep: []string{""}}, {}}[index%3]
 		random := rand.New(rand.NewPCG(seed, 0))
 		base := newBranch(t, "").applyRandomSteps(random, 3)
 		lost, archive := base.fork(0).applyRandomSteps(random, 6), base.fork(100).applyRandomSteps(random, int(seed%3)*2)
 		isIdle, before := archive.Header.Epoch == base.Header.Epoch+100, archive.listEntries()
-		archive.merge(lost, base.Header.Epoch)
+		plan := archive.merge(lost, base.Header.Epoch, choices)
 		after := archive.listEntries()
 		for _, version := range before {
+			if choices.Overwrite == nil && !slices.Contains(after, version) {
+				t.Errorf("seed=%d choices=%q: version=%+v has ended", seed, choices, version)
+			}
 			if version.AddedEpoch > 100 && !version.IsRetired() && slices.ContainsFunc(after, func(entry manifest.Entry) bool { return entry.Key() == version.Key() && entry.IsRetired() }) {
 				t.Errorf("seed=%d: version=%+v, saved after the recovery, is retired", seed, version)
 			}
@@ -188,11 +228,14 @@ func TestMergeOfRandomHistoriesLosesNoVersion(t *testing.T) {
 		for _, version := range lost.listEntries() {
 			isAccounted := slices.ContainsFunc(after, func(entry manifest.Entry) bool { return entry.Object == version.Object && !entry.IsRetired() }) ||
 				slices.ContainsFunc(before, func(entry manifest.Entry) bool { return entry.Object == version.Object && entry.RetiredEpoch > 100 })
-			if !version.IsRetired() && !isAccounted {
+			if !version.IsRetired() && !isAccounted && len(plan.Undecided) == 0 {
 				t.Errorf("seed=%d: version=%+v of lost=%q is missing from archive=%q", seed, version, lost.describe(selectAll), archive.describe(selectAll))
 			}
 		}
-		if actual, expected := archive.describe(manifest.Entry.IsLive), lost.describe(manifest.Entry.IsLive); isIdle && actual != expected {
+		isOriginal := func(entry manifest.Entry) bool {
+			return entry.IsLive() && !strings.HasPrefix(entry.Path, RecoveredDirectory)
+		}
+		if actual, expected := archive.describe(isOriginal), lost.describe(isOriginal); isIdle && choices.Overwrite != nil && actual != expected {
 			t.Errorf("seed=%d: live=%q, expected %q of lost=%q", seed, actual, expected, lost.describe(selectAll))
 		}
 	}
@@ -218,7 +261,7 @@ func TestRestoredVersionIsNoLostRetirement(t *testing.T) {
 	withdrawn := restored
 	withdrawn.RetiredEpoch, withdrawn.Reason = 7, "withdrawn"
 	for expectedCount, lost := range []manifest.Entry{replaced, withdrawn} {
-		plan, err := PlanFiles(buildTree(t, lost, live), buildTree(t, restored, live), manifest.Table{}, 0)
+		plan, err := PlanFiles(buildTree(t, lost, live), buildTree(t, restored, live), manifest.Table{}, 0, overwriteAll)
 		if err != nil || len(plan.Removals) != expectedCount || len(plan.Additions) > 0 {
 			t.Errorf("reason=%q: PlanFiles = %+v, %v; expected removalCount=%d", lost.Reason, plan, err, expectedCount)
 		}

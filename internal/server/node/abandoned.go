@@ -47,7 +47,7 @@ func (a *abandonedLedgers) exist() bool {
 }
 
 // compareLedger also returns the last header of the ledger at path, if that opens.
-func (a *abandonedLedgers) compareLedger(path string, archive *ledger.State) (merge.Plan, *certificate.Header, error) {
+func (a *abandonedLedgers) compareLedger(path string, archive *ledger.State, choices merge.Choices) (merge.Plan, *certificate.Header, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	abandoned, err := ledger.OpenReadOnly(path, a.genesis, a.options)
@@ -55,16 +55,19 @@ func (a *abandonedLedgers) compareLedger(path string, archive *ledger.State) (me
 		return merge.Plan{}, nil, err
 	}
 	defer func() { _ = abandoned.Close() }() // It is read-only.
-	plan, err := compareLedgers(abandoned, archive)
+	plan, err := compareLedgers(abandoned, archive, choices)
 	plan.Directory = path
 	return plan, new(abandoned.Current().Header), err
 }
 
 // planMerge returns the plan of the oldest ledger that is readable and not merged. It fails only if none is, and one is unreadable.
-func (a *abandonedLedgers) planMerge(archive *ledger.State) (merge.Plan, error) {
+func (a *abandonedLedgers) planMerge(archive *ledger.State, choices merge.Choices) (merge.Plan, error) {
+	if err := choices.Validate(archive.Tree); err != nil {
+		return merge.Plan{}, refusalError{err}
+	}
 	paths, failure := a.listPaths()
 	for _, path := range paths {
-		plan, _, err := a.compareLedger(path, archive)
+		plan, _, err := a.compareLedger(path, archive, choices)
 		if err == nil && len(plan.HeaderHashes) > 0 {
 			return plan, nil
 		}
@@ -84,14 +87,14 @@ func (a *abandonedLedgers) releaseWhenMerged(ctx context.Context, archive *ledge
 	}
 	lastHeaders := map[string]*certificate.Header{}
 	for _, path := range paths {
-		plan, last, err := a.compareLedger(path, archive.Current())
+		plan, last, err := a.compareLedger(path, archive.Current(), merge.Choices{})
 		switch {
 		case err == nil && plan.IsRedundant():
 			a.releaseLedger(path, restorePins)
 			continue
 		case err == nil:
 			a.logger.Error("this server has confirmed changes that the archive lacks; run `mirrormesh recover merge` here", "directory", path,
-				"last_epoch", last.Epoch, "file_change_count", len(plan.Removals)+len(plan.Additions), "other_change_count", len(plan.OtherChanges))
+				"last_epoch", last.Epoch, "file_change_count", len(plan.Undecided)+len(plan.Additions), "other_change_count", len(plan.OtherChanges))
 		default:
 			a.logger.Error("cannot read an abandoned ledger; its files are kept until another server merges that history", "directory", path, "error", err)
 		}

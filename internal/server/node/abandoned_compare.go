@@ -13,14 +13,14 @@ import (
 )
 
 // compareLedgers plans the merge of abandoned into the archive. It leaves Directory empty.
-func compareLedgers(abandoned *ledger.Ledger, archive *ledger.State) (plan merge.Plan, _ error) {
+func compareLedgers(abandoned *ledger.Ledger, archive *ledger.State, choices merge.Choices) (plan merge.Plan, _ error) {
 	lost := abandoned.Current()
 	afterEpoch, hashes, err := listUnmergedHeaders(lost, archive)
 	plan.Epoch, plan.HeaderHashes = archive.Header.Epoch, hashes
 	if err != nil || len(hashes) == 0 {
 		return plan, err
 	}
-	if plan.FilePlan, err = merge.PlanFiles(lost.Tree, archive.Tree, archive.Table, afterEpoch); err != nil {
+	if plan.FilePlan, err = merge.PlanFiles(lost.Tree, archive.Tree, archive.Table, afterEpoch, choices); err != nil {
 		return plan, err
 	}
 	// Without that certificate the differences may include later changes of the archive.

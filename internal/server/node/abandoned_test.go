@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/merge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
@@ -139,17 +140,17 @@ func TestMergeOfAnOlderHolderKeepsARetirement(t *testing.T) {
 	newer.Retire("test", "lost")
 	newer.SkipTo(newer.Current().Header.Epoch + 5)
 	archive.Recover(certificate.Record{Generation: 1})
-	if plan, err := compareLedgers(older.Ledger, archive.Current()); err != nil || len(plan.Additions) != 1 {
+	if plan, err := compareLedgers(older.Ledger, archive.Current(), merge.Choices{}); err != nil || len(plan.Additions) != 1 {
 		t.Fatalf("before the merge: plan=%+v err=%v, expected the lost save", plan, err)
 	}
-	plan, err := compareLedgers(newer.Ledger, archive.Current())
+	plan, err := compareLedgers(newer.Ledger, archive.Current(), merge.Choices{})
 	if err != nil || !plan.IsDone() || len(plan.HeaderHashes) != 7 {
 		t.Fatalf("plan=%+v err=%v, expected no operation and 7 headers", plan, err)
 	}
 	slices.SortFunc(plan.HeaderHashes, func(left, right signing.Hash) int { return slices.Compare(left[:], right[:]) })
 	state := archive.Current()
 	archive.Advance(changesettest.SignAt(soleArchive, state.Members, state.Header.Epoch, changeset.Publication{MergedHashes: plan.HeaderHashes}))
-	if plan, err := compareLedgers(older.Ledger, archive.Current()); err != nil || !plan.IsRedundant() || len(plan.HeaderHashes) > 0 {
+	if plan, err := compareLedgers(older.Ledger, archive.Current(), merge.Choices{}); err != nil || !plan.IsRedundant() || len(plan.HeaderHashes) > 0 {
 		t.Errorf("after the merge: plan=%+v err=%v, expected nothing to merge", plan, err)
 	}
 }
@@ -168,7 +169,7 @@ func TestLostChangeOfMembersIsListedAfterLaterChanges(t *testing.T) {
 	for _, address := range []string{"https://first.example", "https://second.example"} {
 		applyChange(archive, membership.Change{Kind: membership.SetAddress, Address: address})
 	}
-	plan, err := compareLedgers(lost.Ledger, archive.Current())
+	plan, err := compareLedgers(lost.Ledger, archive.Current(), merge.Choices{})
 	if actual := strings.Join(plan.OtherChanges, "\n"); err != nil || plan.IsRedundant() || !strings.Contains(actual, "lost.example") || !strings.Contains(actual, key.String()) {
 		t.Errorf("otherChanges=%q err=%v, expected the address and the publisher", actual, err)
 	}

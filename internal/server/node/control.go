@@ -21,7 +21,6 @@ const (
 	ControlScrubRoute  = "/control/scrub"
 	ControlAdoptRoute  = "/control/adopt"
 	ControlReloadRoute = "/control/reload"
-	ControlMergeRoute  = "/control/merge"
 )
 
 // ControlNonceRoute needs no token. It returns the random string that this process's token is derived from.
@@ -93,7 +92,7 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 			}
 		})
 	}
-	for pattern, answer := range listRecoverRoutes(n.key) {
+	for pattern, answer := range listRecoverRoutes(n.key, n.abandoned.planMerge) {
 		handleRequest(pattern, answer)
 	}
 	handle := func(pattern string, answer func(context.Context, *Services) (any, error)) {
@@ -107,7 +106,6 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 		}
 		return s.reportDrain(ctx)
 	})
-	handle("GET "+ControlMergeRoute, func(_ context.Context, s *Services) (any, error) { return n.abandoned.planMerge(s.Ledger.Current()) })
 	for method, isDraining := range map[string]bool{http.MethodPost: true, http.MethodDelete: false} {
 		handle(method+" "+ControlDrainRoute, func(_ context.Context, s *Services) (any, error) {
 			defer s.Repairer.RecordDrainStart()

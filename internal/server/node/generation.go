@@ -7,15 +7,18 @@ import (
 	"net/http"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/merge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// The control routes of `mirrormesh recover`. Each takes a POST of the argument of a method of [catchup.Recoverer], as JSON.
+// The control routes of `mirrormesh recover`. Each takes a POST of the argument of a method of [catchup.Recoverer], or of [merge.Choices], as JSON.
 const (
 	ControlRecoverDraftRoute  = "/control/recover/draft"
 	ControlRecoverSignRoute   = "/control/recover/sign"
 	ControlRecoverAcceptRoute = "/control/recover/accept"
+	ControlRecoverMergeRoute  = "/control/recover/merge"
 )
 
 // controlHandler returns the JSON value of an authorized request to the running services.
@@ -25,7 +28,7 @@ type controlHandler func(*http.Request, *Services) (any, error)
 type refusalError struct{ error }
 
 // listRecoverRoutes returns the handlers of the server with key, by pattern.
-func listRecoverRoutes(key signing.PrivateKey) map[string]controlHandler {
+func listRecoverRoutes(key signing.PrivateKey, planMerge func(*ledger.State, merge.Choices) (merge.Plan, error)) map[string]controlHandler {
 	accept := func(recoverer catchup.Recoverer, _ context.Context, request catchup.AcceptRequest) (string, error) {
 		return recoverer.Accept(request)
 	}
@@ -33,13 +36,25 @@ func listRecoverRoutes(key signing.PrivateKey) map[string]controlHandler {
 		"POST " + ControlRecoverDraftRoute:  newRecoverHandler(key, catchup.Recoverer.Draft),
 		"POST " + ControlRecoverSignRoute:   newRecoverHandler(key, catchup.Recoverer.Sign),
 		"POST " + ControlRecoverAcceptRoute: newRecoverHandler(key, accept),
+		"POST " + ControlRecoverMergeRoute: func(request *http.Request, s *Services) (any, error) {
+			choices, err := decodeRecoverArgument[merge.Choices](request)
+			if err != nil {
+				return nil, err
+			}
+			return planMerge(s.Ledger.Current(), choices)
+		},
 	}
+}
+
+func decodeRecoverArgument[Argument any](request *http.Request) (argument Argument, err error) {
+	err = json.NewDecoder(io.LimitReader(request.Body, trustfile.MaxRecoveryFileBytes)).Decode(&argument)
+	return argument, err
 }
 
 func newRecoverHandler[Request, Result any](key signing.PrivateKey, run func(catchup.Recoverer, context.Context, Request) (Result, error)) controlHandler {
 	return func(request *http.Request, s *Services) (any, error) {
-		var argument Request
-		if err := json.NewDecoder(io.LimitReader(request.Body, trustfile.MaxRecoveryFileBytes)).Decode(&argument); err != nil {
+		argument, err := decodeRecoverArgument[Request](request)
+		if err != nil {
 			return nil, err
 		}
 		return runReportingTask(request.Context(), s, func(ctx context.Context) (Result, error) {

@@ -1,0 +1,52 @@
+package merge
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+)
+
+// Choices tells a plan where a lost change may end a version of the archive. No manifest shows that a publication
+// has confirmed a version as unchanged, so only the publisher can decide that. Each element is the path of a file
+// or a directory, and "" is the root. The longest match applies.
+type Choices struct {
+	// Overwrite repeats the lost replacements, deletions and retirements.
+	Overwrite []string `json:"overwrite"`
+	// Keep makes each of them a [Conflict].
+	Keep []string `json:"keep"`
+}
+
+// Validate refuses a path that both lists have, or that matches no version of archive.
+func (c Choices) Validate(archive manifest.Tree) error {
+	for index, path := range slices.Concat(c.Overwrite, c.Keep) {
+		if index < len(c.Overwrite) && slices.Contains(c.Keep, path) {
+			return fmt.Errorf("path=%q is named both to overwrite and to keep", path)
+		}
+		if path == "" {
+			continue
+		}
+		_, isFound, err := archive.Latest(path)
+		if err == nil && !isFound {
+			err = archive.Scan(path+"/", manifest.Key{}, func(manifest.Entry) bool { isFound = true; return false })
+		}
+		if err != nil {
+			return err
+		} else if !isFound {
+			return fmt.Errorf("path=%q is no file or directory of the archive", path)
+		}
+	}
+	return nil
+}
+
+// findChoice reports which list has the longest match of path. Both results are false without a match.
+func (c Choices) findChoice(path string) (isOverwritten, isKept bool) {
+	for ; ; path = path[:max(0, strings.LastIndexByte(path, '/'))] {
+		isKept = slices.Contains(c.Keep, path)
+		isOverwritten = !isKept && slices.Contains(c.Overwrite, path)
+		if isOverwritten || isKept || path == "" {
+			return isOverwritten, isKept
+		}
+	}
+}
