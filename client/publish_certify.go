@@ -135,10 +135,11 @@ func (v *publicationVerifier) proveRejection(ctx context.Context, change changes
 }
 
 // proveFence reports whether the fence that rejection names is after baseEpoch, and covers the path of an operation.
+// A rejection for the cost of the fences names no path.
 func (v *publicationVerifier) proveFence(ctx context.Context, baseEpoch uint64, rejection *changeset.Rejection) (bool, error) {
 	row, err := v.client.findRow(ctx, changeset.MakeFenceRowKey(rejection.Epoch, rejection.Fence))
-	if row.Epoch <= baseEpoch {
-		return false, err
+	if row.Epoch <= baseEpoch || rejection.Path == "" {
+		return row.Epoch > baseEpoch, err
 	}
 	fence, err := changeset.DecodeFence(row)
 	if err != nil || !fence.CoversPath(rejection.Path) {

@@ -42,6 +42,8 @@ type State struct {
 	Objects   ObjectIndex
 	// Pages is needed only if the table has a stage.
 	Pages PageStore
+	// budget is set in the copy that a selection holds.
+	budget *workBudget
 }
 
 // Result is the epoch that a set produces.
@@ -205,11 +207,18 @@ type selection struct {
 }
 
 func (s State) newSelection() *selection {
+	s.budget = &workBudget{sharedCount: maxSetStepCount}
 	return &selection{state: s, footprint: newFootprint(0), hasPublication: map[signing.Hash]bool{}, hasRow: map[string]bool{}}
 }
 
 func (s *selection) addFiles(change *FileChange) (Publication, error) {
+	budget := s.state.budget
+	hasWholeBudget := budget.sharedCount == maxSetStepCount
+	budget.freeCount, budget.isExceeded = freeStepCount, false
 	publication, err := s.state.checkFiles(change)
+	if budget.isExceeded && !hasWholeBudget {
+		return Publication{}, newRejection(CodeDeferred, "", "the set is full: stepCount=%d remain for preconditions and fences", budget.sharedCount)
+	}
 	if err != nil {
 		return Publication{}, err
 	}
@@ -224,7 +233,8 @@ func (s *selection) addFiles(change *FileChange) (Publication, error) {
 	if publication.Stage.endsStage() && len(s.accepted) > 0 {
 		return Publication{}, newRejection(CodeDeferred, "", "the end of a stage must be the only change of its set")
 	}
-	if err := s.preconditions.checkPublication(publication); err != nil {
+	budget.freeCount = 0 // The order of the set decides which of two publications pays for their comparison.
+	if err := s.preconditions.checkPublication(publication, budget); err != nil {
 		return Publication{}, err
 	}
 	if err := s.footprint.mergePublication(publication); err != nil {

@@ -81,7 +81,7 @@ func (s State) checkFences(baseEpoch uint64, operations []Operation) error {
 			paths = ListPaths(operations)
 			slices.Sort(paths)
 		}
-		failure = checkFence(row, paths)
+		failure = checkFence(row, paths, s.budget)
 		return failure == nil
 	})
 	if err != nil {
@@ -90,22 +90,43 @@ func (s State) checkFences(baseEpoch uint64, operations []Operation) error {
 	return failure
 }
 
-func checkFence(row manifest.Row, sortedPaths []string) error {
+func checkFence(row manifest.Row, sortedPaths []string, budget *workBudget) error {
+	return checkFenceRanges(row, budget, func(fence *Precondition, paths manifest.PathRange) (string, error) {
+		index, _ := slices.BinarySearch(sortedPaths, paths.Start)
+		for ; index < len(sortedPaths) && !paths.IsBefore(sortedPaths[index]); index++ {
+			if !fence.isExcluded(sortedPaths[index], budget) {
+				return sortedPaths[index], nil
+			}
+		}
+		return "", nil
+	})
+}
+
+// checkFenceRanges calls findCovered for each range of the fence in row, and rejects the first path that it returns.
+// If budget is exceeded, the rejection names no path.
+func checkFenceRanges(row manifest.Row, budget *workBudget, findCovered func(*Precondition, manifest.PathRange) (string, error)) error {
 	fence, err := DecodeFence(row)
 	if err != nil {
 		return err
 	}
-	for _, paths := range fence.Ranges {
-		index, _ := slices.BinarySearch(sortedPaths, paths.Start)
-		for ; index < len(sortedPaths) && !paths.IsBefore(sortedPaths[index]); index++ {
-			if !fence.isExcluded(sortedPaths[index]) {
-				rejection := newRejection(CodeFenced, sortedPaths[index], "a publication of epoch=%d, which is after the base epoch, depends on it", row.Epoch)
-				rejection.Epoch, rejection.Fence = row.Epoch, signing.Hash([]byte(row.Key[len(row.Key)-len(signing.Hash{}):]))
-				return rejection
-			}
+	var path string
+	budget.spendSteps(int64(len(row.Value) + lookupStepCount*len(fence.Ranges)))
+	for index := 0; index < len(fence.Ranges) && path == "" && !budget.isExceeded; index++ {
+		if path, err = findCovered(fence, fence.Ranges[index]); err != nil {
+			return err
 		}
 	}
-	return nil
+	var rejection *Rejection
+	switch {
+	case budget.isExceeded:
+		rejection = newRejection(CodeFenced, "", "comparing it with the fences up to epoch=%d takes more than stepCount=%d", row.Epoch, maxSetStepCount)
+	case path != "":
+		rejection = newRejection(CodeFenced, path, "a publication of epoch=%d, which is after the base epoch, depends on it", row.Epoch)
+	default:
+		return nil
+	}
+	rejection.Epoch, rejection.Fence = row.Epoch, signing.Hash([]byte(row.Key[len(row.Key)-len(signing.Hash{}):]))
+	return rejection
 }
 
 // appendFenceRows appends the rows that change, which has publication, writes. It judges nothing.

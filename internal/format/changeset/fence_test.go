@@ -13,7 +13,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // rebase returns change with another base epoch.
@@ -200,13 +199,4 @@ func BenchmarkSmallSave(b *testing.B) {
 			}
 		})
 	}
-}
-
-// Each alternative of each pattern compares most of its bytes at every offset of a path of the letter a.
-func TestKnownIssueExclusionsHaveNoBoundOnTheirCost(t *testing.T) {
-	f := newDirectoryFixture(t, membershiptest.New(4, 4))
-	precondition := newPrecondition(1, manifest.NewDirectoryRange("directory"))
-	precondition.Exclusions = slices.Repeat([]string{"directory/" + strings.Repeat("{a,a}", 8) + "*" + strings.Repeat("a", 2048) + "b"}, changeset.MaxExclusionCount)
-	err := f.Check(f.signChange(precondition))
-	knownissue.ExpectFailure(t, err != nil, "Check = %v for exclusions that take about an hour for one changed path", err)
 }

@@ -3,7 +3,6 @@ package changeset
 import (
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
 
@@ -36,11 +35,7 @@ type Precondition struct {
 
 // IsValidExclusion reports whether pattern may be one of the Exclusions of a [Precondition].
 func IsValidExclusion(pattern string) bool {
-	alternativeCount := 1
-	for _, group := range strings.Split(pattern, "{")[1:] {
-		alternativeCount = min(alternativeCount*max(2, 1+strings.Count(group, ",")), maxAlternativeCount+1)
-	}
-	return len(pattern) <= MaxExclusionBytes && alternativeCount <= maxAlternativeCount && doublestar.ValidatePattern(pattern)
+	return len(pattern) <= MaxExclusionBytes && countAlternatives(pattern) <= maxAlternativeCount && doublestar.ValidatePattern(pattern)
 }
 
 // MatchesExclusion reports whether path matches one of exclusions, which are valid.
@@ -83,13 +78,28 @@ func (p *Precondition) validateRanges() error {
 }
 
 // CoversPath reports whether the publication depends on path.
-func (p *Precondition) CoversPath(path string) bool {
+func (p *Precondition) CoversPath(path string) bool { return coversPath(p, path, nil) }
+
+// coversPath is true too if budget does not suffice to tell.
+func coversPath(p *Precondition, path string, budget *workBudget) bool {
 	index := sort.Search(len(p.Ranges), func(index int) bool { return !p.Ranges[index].IsBefore(path) })
-	return index < len(p.Ranges) && p.Ranges[index].Start <= path && !p.isExcluded(path)
+	return index < len(p.Ranges) && p.Ranges[index].Start <= path && !p.isExcluded(path, budget)
 }
 
-func (p *Precondition) isExcluded(path string) bool {
-	return MatchesExclusion(p.Exclusions, path) && (p.Filter == nil || !p.Filter.containsPath(path))
+// isExcluded is false too if budget does not suffice to tell.
+func (p *Precondition) isExcluded(path string, budget *workBudget) bool {
+	if len(p.Exclusions) == 0 || !budget.spendSteps(lookupStepCount) {
+		return false
+	}
+	for _, pattern := range p.Exclusions {
+		if !budget.spendSteps(countMatchSteps(pattern, path)) {
+			return false
+		}
+		if doublestar.MatchUnvalidated(pattern, path) {
+			return p.Filter == nil || !p.Filter.containsPath(path)
+		}
+	}
+	return false
 }
 
 // checkPrecondition accepts a nil precondition. signer is a publisher.
@@ -110,9 +120,13 @@ func (s State) checkPrecondition(signer signing.PublicKey, precondition *Precond
 		}
 	}
 	for _, paths := range precondition.Ranges {
-		path, err := s.Tree.FindChangedPath(paths, precondition.Epoch, precondition.isExcluded)
+		path, err := s.Tree.FindChangedPath(paths, precondition.Epoch, func(path string) bool { return precondition.isExcluded(path, s.budget) })
 		if err != nil {
 			return err
+		}
+		if s.budget.isExceeded {
+			return newRejection(CodeInvalid, path, "comparing the exclusions with the paths that changed after epoch=%d takes more than stepCount=%d; run the command again",
+				precondition.Epoch, maxSetStepCount)
 		}
 		if path != "" {
 			return newRejection(CodePrecondition, path, "another publisher changed it after epoch=%d", precondition.Epoch)
@@ -129,15 +143,15 @@ type preconditionSet struct {
 
 // checkPublication defers publication if it conflicts with an added one. The relation is symmetric,
 // so a set is valid in any order.
-func (s *preconditionSet) checkPublication(publication Publication) error {
+func (s *preconditionSet) checkPublication(publication Publication, budget *workBudget) error {
 	for _, precondition := range s.preconditions {
-		if err := precondition.checkOperations(publication.Operations); err != nil {
+		if err := precondition.checkOperations(publication.Operations, budget); err != nil {
 			return err
 		}
 	}
 	if publication.Precondition != nil {
 		for _, operations := range s.operations {
-			if err := publication.Precondition.checkOperations(operations); err != nil {
+			if err := publication.Precondition.checkOperations(operations, budget); err != nil {
 				return err
 			}
 		}
@@ -152,9 +166,9 @@ func (s *preconditionSet) addPublication(publication Publication) {
 	}
 }
 
-func (p *Precondition) checkOperations(operations []Operation) error {
+func (p *Precondition) checkOperations(operations []Operation, budget *workBudget) error {
 	for index := range operations {
-		if operation := &operations[index]; (operation.Kind == Add || operation.Prior.IsLive()) && p.CoversPath(operation.Path) {
+		if operation := &operations[index]; (operation.Kind == Add || operation.Prior.IsLive()) && coversPath(p, operation.Path, budget) {
 			return newRejection(CodeDeferred, operation.Path, "one publication changes it, and the precondition of another names it")
 		}
 	}

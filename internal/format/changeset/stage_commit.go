@@ -71,18 +71,15 @@ func (v stageView) checkPrefixes(id StageID) error {
 // checkFences checks the first operation that each range of a later fence covers.
 func (v stageView) checkFences(baseEpoch uint64) error {
 	return scanRows(v.parent.Table, fenceRowPrefix, makeEpochPrefix(fenceRowPrefix, baseEpoch+1), func(row manifest.Row) error {
-		fence, err := DecodeFence(row)
-		for index := 0; err == nil && index < len(fence.Ranges); index++ {
-			var operation Operation
-			paths := fence.Ranges[index]
-			operation, err = v.findOperation("", paths.Start, func(operation Operation) bool {
-				return paths.IsBefore(operation.Path) || fence.CoversPath(operation.Path)
+		return checkFenceRanges(row, v.parent.budget, func(fence *Precondition, paths manifest.PathRange) (string, error) {
+			operation, err := v.findOperation("", paths.Start, func(operation Operation) bool {
+				return paths.IsBefore(operation.Path) || !fence.isExcluded(operation.Path, v.parent.budget)
 			})
-			if err == nil && operation.Kind != 0 {
-				err = checkFence(row, []string{operation.Path})
+			if paths.IsBefore(operation.Path) {
+				return "", err
 			}
-		}
-		return err
+			return operation.Path, err
+		})
 	})
 }
 
