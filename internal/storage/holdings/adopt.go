@@ -3,7 +3,6 @@ package holdings
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -27,14 +26,27 @@ type AdoptStatus struct {
 	objectstore.AdoptCounts
 }
 
-// AdoptStatus returns the progress of [Service.Adopt].
-func (s *Service) AdoptStatus() (status AdoptStatus) {
-	s.withLock(func() { status = s.adoptStatus })
-	return status
+// adopter walks the adopted trees.
+type adopter struct {
+	*environment
+	inventory *inventoryKeeper
+	links     *linkGuard
+	losses    *lossTracker
+	space     *spaceMonitor
+	collector *collector
+
+	adoptSlot chan struct{}
+	// locker guards the fields below.
+	locker
+	adoptStatus AdoptStatus
+	adoptResult AdoptResult
 }
 
-// IsAdopting reports whether the first walk of the adopted directories has yet to end.
-func (s *Service) IsAdopting() bool { return s.isAdopting.Load() }
+// AdoptStatus returns the progress of [Service.Adopt].
+func (a *adopter) AdoptStatus() (status AdoptStatus) {
+	a.withLock(func() { status = a.adoptStatus })
+	return status
+}
 
 // AdoptResult describes the last finished [Service.Adopt]. Error is empty unless that failed.
 type AdoptResult struct {
@@ -45,102 +57,87 @@ type AdoptResult struct {
 }
 
 // GetAdoptResult returns the zero value until the first [Service.Adopt] has finished.
-func (s *Service) GetAdoptResult() (result AdoptResult) {
-	s.withLock(func() { result = s.adoptResult })
+func (a *adopter) GetAdoptResult() (result AdoptResult) {
+	a.withLock(func() { result = a.adoptResult })
 	return result
 }
 
 // Adopt reads the configured directories now: it hashes new and changed files, serves them in
 // place, and retracts those that changed or disappeared. [Service.Run] also does so periodically.
-func (s *Service) Adopt(ctx context.Context) error {
-	_, err := s.AdoptAndReport(ctx)
+func (a *adopter) Adopt(ctx context.Context) error {
+	_, err := a.AdoptAndReport(ctx)
 	return err
 }
 
 // AdoptAndReport is [Service.Adopt], and returns the status of this walk, which the next one resets.
-func (s *Service) AdoptAndReport(ctx context.Context) (AdoptStatus, error) {
-	if err := acquireSlot(ctx, s.adoptSlot); err != nil {
+func (a *adopter) AdoptAndReport(ctx context.Context) (AdoptStatus, error) {
+	if err := acquireSlot(ctx, a.adoptSlot); err != nil {
 		return AdoptStatus{}, err
 	}
-	defer func() { <-s.adoptSlot }()
-	s.withLock(func() { s.adoptStatus = AdoptStatus{IsRunning: true} })
-	defer s.withLock(func() { s.adoptStatus.IsRunning = false })
-	defer s.inventory.requestShortfallScan()
-	err := s.store.Adopt(ctx, s.config.AdoptDirectories, objectstore.AdoptHooks{
-		IsExpired:       s.collector.isExpired,
-		OnLink:          s.recordLink,
-		OnRestoredLinks: s.deleteRestoredLinks,
+	defer func() { <-a.adoptSlot }()
+	a.withLock(func() { a.adoptStatus = AdoptStatus{IsRunning: true} })
+	defer a.withLock(func() { a.adoptStatus.IsRunning = false })
+	defer a.inventory.requestShortfallScan()
+	err := a.store.Adopt(ctx, a.config.AdoptDirectories, objectstore.AdoptHooks{
+		IsExpired:       a.collector.isExpired,
+		OnLink:          a.losses.recordLink,
+		OnRestoredLinks: a.deleteRestoredLinks,
 		OnUnlink: func(id content.ID) error {
-			_, err := s.inventory.retractObject(id)
+			_, err := a.inventory.retractObject(id)
 			return err
 		},
-		OnProgress: func(counts objectstore.AdoptCounts) { s.withLock(func() { s.adoptStatus.AdoptCounts = counts }) },
+		OnProgress: func(counts objectstore.AdoptCounts) { a.withLock(func() { a.adoptStatus.AdoptCounts = counts }) },
 	})
-	s.logFailure("find purged adopted files", s.collector.purgedAdopted.update(ctx))
-	result := AdoptResult{AdoptCounts: s.AdoptStatus().AdoptCounts}
+	a.logFailure("find purged adopted files", a.collector.purgedAdopted.update(ctx))
+	result := AdoptResult{AdoptCounts: a.AdoptStatus().AdoptCounts}
 	if err != nil {
 		result.Error, result.IsFull = err.Error(), errors.Is(err, objectstore.ErrFull) || durable.IsDiskFull(err)
 	}
-	s.withLock(func() { s.adoptResult = result })
+	a.withLock(func() { a.adoptResult = result })
 	if err == nil {
-		s.mayHaveStaleLinks.Store(false)
+		a.links.mayHaveStaleLinks.Store(false)
 	}
 	return AdoptStatus{AdoptCounts: result.AdoptCounts}, err
 }
 
 // deleteRestoredLinks deletes those of ids that neither the caught-up ledger nor a pin names. The adopted
 // tree has their bytes, and the next walk links them again.
-func (s *Service) deleteRestoredLinks(ids []content.ID) error {
+func (a *adopter) deleteRestoredLinks(ids []content.ID) error {
 	isUnrelated := func(id content.ID) (bool, error) {
-		_, isKnown, err := s.config.Ledger.LookupID(id)
-		return err == nil && !isKnown && s.isCaughtUp(), err
+		_, isKnown, err := a.config.Ledger.LookupID(id)
+		return err == nil && !isKnown && a.isCaughtUp(), err
 	}
 	ids = slices.DeleteFunc(ids, func(id content.ID) bool {
 		isSelected, _ := isUnrelated(id) // After an error, the next walk asks again.
 		return !isSelected
 	})
-	defer s.updateFull()
-	return s.collector.remove(ids, isUnrelated)
+	defer a.space.updateFull()
+	return a.collector.remove(ids, isUnrelated)
 }
 
-// checkAdopted refuses an adopted file that the archive does not have, or that has become a link
-// out of its tree: readers get its bytes unverified, and they may be private.
-func (s *Service) checkAdopted(id content.ID, reader *objectstore.Reader) error {
-	if _, isKnown, err := s.config.Ledger.LookupID(id); err != nil {
-		return err
-	} else if !isKnown {
-		return fmt.Errorf("open object %s: the adopted file is not in the archive: %w", id, objectstore.ErrNotFound)
-	}
-	if !reader.IsInside(s.config.AdoptDirectories) {
-		s.adoptTrigger.fire()
-		return fmt.Errorf("open object %s: its link leads out of the adopted directories: %w", id, objectstore.ErrNotFound)
-	}
-	return nil
-}
-
-func (s *Service) runAdopter(ctx context.Context) {
-	if !s.mayHaveLinks() {
+func (a *adopter) runAdopter(ctx context.Context) {
+	if !a.links.mayHaveLinks() {
 		return
 	}
 	for {
 		start := time.Now()
-		s.logFailure("adopt directories", s.Adopt(ctx))
+		a.logFailure("adopt directories", a.Adopt(ctx))
 		duration := time.Since(start)
-		if s.isAdopting.Load() {
+		if a.links.isAdopting.Load() {
 			// The repairer must not see shards that were incomplete before the links existed.
-			s.logFailure("scan adopted shards", s.inventory.scanShards(ctx, needsScan))
-			s.withLock(s.inventory.claims.markChanged)
-			s.isAdopting.Store(false)
+			a.logFailure("scan adopted shards", a.inventory.scanShards(ctx, needsScan))
+			a.inventory.update((*claims).markChanged)
+			a.links.isAdopting.Store(false)
 		}
-		s.inventory.announce()
-		if !s.mayHaveLinks() || wakeup.Sleep(ctx, min(adoptLossPauseFactor*duration, maxAdoptPause)) != nil {
+		a.inventory.announce()
+		if !a.links.mayHaveLinks() || wakeup.Sleep(ctx, min(adoptLossPauseFactor*duration, maxAdoptPause)) != nil {
 			return
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.adoptTrigger:
-		case <-time.After(max(s.config.Policy.EpochInterval, min(adoptPauseFactor*duration, maxAdoptPause))):
+		case <-a.links.adoptTrigger:
+		case <-time.After(max(a.config.Policy.EpochInterval, min(adoptPauseFactor*duration, maxAdoptPause))):
 		}
 	}
 }

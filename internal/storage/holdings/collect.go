@@ -1,8 +1,6 @@
 package holdings
 
 import (
-	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -13,36 +11,10 @@ import (
 // collector deletes orphans, retired objects after their retention, and purged objects.
 type collector struct {
 	*environment
-	// afterRemoval takes the results of each deletion in the store.
-	afterRemoval func(removed []content.ID, err error) error
+	losses *lossTracker
 	// purgedRevision is the admin revision whose purges have all been carried out, or 0.
 	purgedRevision atomic.Uint64
 	purgedAdopted  purgedAdoptedFiles
-}
-
-// runCollector deletes orphans and purged objects, and watches the free space.
-func (s *Service) runCollector(ctx context.Context) {
-	s.store.SetOrphanRetention(s.pins.getRetention)
-	defer s.suspended.close()
-	ready := s.config.Ready
-	for {
-		s.logFailure("measure free space", s.store.RefreshSpace())
-		s.logFailure("end decided pins", s.pins.endDecidedPins())
-		s.logFailure("delete orphans", s.collector.deleteOrphans())
-		s.suspended.abortIf(s.isAbandoned)
-		s.collector.collectPurges(ctx)
-		s.logFailure("list quarantined objects", s.findQuarantined())
-		s.checkAccess()
-		s.store.ShrinkCache()
-		s.updateFull()
-		select {
-		case <-ctx.Done():
-			return
-		case <-ready: // The passes so far have skipped the purges.
-			ready = nil
-		case <-time.After(s.config.Policy.AttestationInterval):
-		}
-	}
 }
 
 // getOrphanRetention returns how long uncertified bytes are kept: the lifetime of a receipt in an idle archive.
@@ -52,7 +24,7 @@ func (e *environment) getOrphanRetention() time.Duration {
 
 // deleteOrphans releases the expired pins, and deletes the objects that only they named.
 func (c *collector) deleteOrphans() error {
-	return c.afterRemoval(c.store.ExpirePins(c.getLedgerEpoch(), c.isDisposable))
+	return c.losses.afterRemoval(c.store.ExpirePins(c.getLedgerEpoch(), c.isDisposable))
 }
 
 // isDisposable reports whether the ledger has no use for the object of an expired pin.
@@ -98,19 +70,5 @@ func (c *collector) isPastRetention(record ledger.ObjectRecord) (bool, error) {
 
 // remove deletes the unpinned objects among ids for which mayRemove is true.
 func (c *collector) remove(ids []content.ID, mayRemove func(content.ID) (bool, error)) error {
-	return c.afterRemoval(c.store.Remove(ids, c.getLedgerEpoch(), mayRemove))
-}
-
-// afterRemoval retracts an object that became live between the decision and the unlink.
-func (s *Service) afterRemoval(removed []content.ID, err error) error {
-	s.metrics.deletedObjects.Add(float64(len(removed)))
-	for _, id := range removed {
-		s.withLock(func() { delete(s.quarantinedIDs, id) })
-		_, retractErr := s.inventory.retractObject(id)
-		err = errors.Join(err, retractErr)
-	}
-	if len(removed) > 0 {
-		s.withLock(func() { s.inventory.claims.isUnsaved = true })
-	}
-	return err
+	return c.losses.afterRemoval(c.store.Remove(ids, c.getLedgerEpoch(), mayRemove))
 }

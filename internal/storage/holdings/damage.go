@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
@@ -13,18 +15,32 @@ import (
 // ErrNotHeld is wrapped by the error of [Service.ProveChunk] when the object is absent or damaged.
 var ErrNotHeld = errors.New("object is not held")
 
+// damageChecker opens objects for readers and auditors, and hashes each one whose read has failed.
+type damageChecker struct {
+	*environment
+	inventory *inventoryKeeper
+	links     *linkGuard
+	losses    *lossTracker
+
+	proofChecks                singleflight.Group
+	damageTrigger, treeTrigger trigger
+	// locker guards suspects.
+	locker
+	suspects map[content.ID]bool
+}
+
 // Open opens a stored object, whether or not it is claimed. The reader verifies nothing. The
 // error wraps [objectstore.ErrNotFound] if the object is absent, or is an adopted file that must not be served.
-func (s *Service) Open(object content.Object) (*objectstore.Reader, error) {
-	reader, err := s.store.Open(object)
-	if objectstore.IsLost(err) && s.inventory.hasFlags(s.getShard(object.ID), isClaimed) {
+func (d *damageChecker) Open(object content.Object) (*objectstore.Reader, error) {
+	reader, err := d.store.Open(object)
+	if objectstore.IsLost(err) && d.inventory.hasFlags(d.getShard(object.ID), isClaimed) {
 		// Any reader can name an unknown ID, which must not take the slot of a real report.
-		if _, isKnown, _ := s.config.Ledger.LookupID(object.ID); isKnown {
-			s.ReportDamage(object.ID)
+		if _, isKnown, _ := d.config.Ledger.LookupID(object.ID); isKnown {
+			d.ReportDamage(object.ID)
 		}
 	}
-	if err == nil && s.mayHaveLinks() && !reader.IsOwnCopy() {
-		if err := s.checkAdopted(object.ID, reader); err != nil {
+	if err == nil && d.links.mayHaveLinks() && !reader.IsOwnCopy() {
+		if err := d.links.checkAdopted(object.ID, reader); err != nil {
 			_ = reader.Close() // Read-only.
 			return nil, err
 		}
@@ -33,33 +49,33 @@ func (s *Service) Open(object content.Object) (*objectstore.Reader, error) {
 }
 
 // OpenDamaged opens the quarantined copy of object, whose intact groups may exist nowhere else.
-func (s *Service) OpenDamaged(object content.Object) (*objectstore.DamagedCopy, error) {
-	return s.store.OpenDamaged(object)
+func (d *damageChecker) OpenDamaged(object content.Object) (*objectstore.DamagedCopy, error) {
+	return d.store.OpenDamaged(object)
 }
 
 // ProveChunk returns a verified proof of one chunk, read from disk. It rebuilds a damaged tree
 // first, which reads the whole object. If the error wraps [ErrNotHeld], [Service.Inventory] has
 // already stopped covering the object. Any other error, such as an unmounted disk or a lack of
 // descriptors, says nothing about the object, and the caller must not sign an answer.
-func (s *Service) ProveChunk(object content.Object, index int64) (content.ChunkProof, error) {
-	proof, err := s.readProof(object, index)
+func (d *damageChecker) ProveChunk(object content.Object, index int64) (content.ChunkProof, error) {
+	proof, err := d.readProof(object, index)
 	if err == nil || errors.Is(err, content.ErrOutOfRange) {
 		return proof, err
 	}
 	// Every auditor repeats an open challenge, and they share one read of what may be a large file.
-	_, err, _ = s.proofChecks.Do(object.ID.String(), func() (any, error) { return nil, s.checkObject(object.ID, io.Discard) })
+	_, err, _ = d.proofChecks.Do(object.ID.String(), func() (any, error) { return nil, d.checkObject(object.ID, io.Discard) })
 	if objectstore.IsLost(err) {
-		if isPresent, hasErr := s.store.Has(object); !isPresent && hasErr == nil {
+		if isPresent, hasErr := d.store.Has(object); !isPresent && hasErr == nil {
 			return content.ChunkProof{}, fmt.Errorf("%w: %w", ErrNotHeld, err)
 		}
 	} else if err != nil {
 		return content.ChunkProof{}, err
 	}
-	return s.readProof(object, index)
+	return d.readProof(object, index)
 }
 
-func (s *Service) readProof(object content.Object, index int64) (content.ChunkProof, error) {
-	reader, err := s.store.Open(object)
+func (d *damageChecker) readProof(object content.Object, index int64) (content.ChunkProof, error) {
+	reader, err := d.store.Open(object)
 	if err != nil {
 		return content.ChunkProof{}, err
 	}
@@ -69,23 +85,23 @@ func (s *Service) readProof(object content.Object, index int64) (content.ChunkPr
 
 // ReportDamage queues a check of an object that failed a read or a verification. It never blocks,
 // and a false report costs one read of the object.
-func (s *Service) ReportDamage(id content.ID) {
-	s.withLock(func() {
-		if len(s.suspects) < maxSuspectCount {
-			s.suspects[id] = true
+func (d *damageChecker) ReportDamage(id content.ID) {
+	d.withLock(func() {
+		if len(d.suspects) < maxSuspectCount {
+			d.suspects[id] = true
 		}
 	})
-	s.damageTrigger.fire()
+	d.damageTrigger.fire()
 }
 
-func (s *Service) checkSuspects(ctx context.Context) error {
+func (d *damageChecker) checkSuspects(ctx context.Context) error {
 	var suspects map[content.ID]bool
-	s.withLock(func() { suspects, s.suspects = s.suspects, map[content.ID]bool{} })
+	d.withLock(func() { suspects, d.suspects = d.suspects, map[content.ID]bool{} })
 	for id := range suspects {
-		if s.lacksTree(id) {
-			s.treeTrigger.fire()
+		if d.lacksTree(id) {
+			d.treeTrigger.fire()
 		}
-		err := s.checkObject(id, writerFunc(func(int) error { return ctx.Err() }))
+		err := d.checkObject(id, writerFunc(func(int) error { return ctx.Err() }))
 		if err != nil && !objectstore.IsLost(err) {
 			return err
 		}
@@ -100,48 +116,12 @@ func (f writerFunc) Write(data []byte) (int, error) { return len(data), f(len(da
 
 // checkObject hashes the stored file of id. If [objectstore.IsLost] is true of its error, the
 // loss has been recorded.
-func (s *Service) checkObject(id content.ID, observer io.Writer) error {
-	_, checkErr := s.store.Check(id, observer)
+func (d *damageChecker) checkObject(id content.ID, observer io.Writer) error {
+	_, checkErr := d.store.Check(id, observer)
 	if objectstore.IsLost(checkErr) {
-		if err := s.recordLoss(id, checkErr); err != nil {
+		if err := d.losses.recordLoss(id, checkErr); err != nil {
 			return err
 		}
 	}
 	return checkErr
-}
-
-// recordLoss makes the inventory stop covering id, whose file is absent or was quarantined.
-func (s *Service) recordLoss(id content.ID, cause error) error {
-	if errors.Is(cause, objectstore.ErrDamaged) {
-		s.metrics.damagedObjects.Inc()
-		s.logger.Warn("damaged object was quarantined", "id", id, "error", cause)
-	}
-	wasCovered, err := s.inventory.retractObject(id)
-	if wasCovered {
-		s.logger.Warn("claimed object is lost and will be fetched again", "id", id, "error", cause)
-		s.requestClaimScan()
-	}
-	return err
-}
-
-// findQuarantined sets quarantinedIDs. The claims forget the losses of a retracted shard, and no repair assigns it to a full or draining server.
-func (s *Service) findQuarantined() error {
-	ids := map[content.ID]bool{}
-	for prefix := 0; prefix < objectstore.PrefixCount && (s.IsDraining() || s.IsFull()); prefix++ {
-		quarantined, err := s.store.ListQuarantined(byte(prefix))
-		if err != nil {
-			return err
-		}
-		for _, id := range quarantined {
-			record, isKnown, err := s.config.Ledger.LookupID(id)
-			if err != nil {
-				return err
-			}
-			if isKnown && record.IsLive() && s.store.MeasureQuarantined(record.Object) > 0 {
-				ids[id] = true
-			}
-		}
-	}
-	s.withLock(func() { s.quarantinedIDs = ids })
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -11,30 +12,43 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
+// drainer starts, measures and ends the drain of the server.
+type drainer struct {
+	*environment
+	inventory *inventoryKeeper
+	pins      pinKeeper
+	stateFile *stateFile
+	collector *collector
+
+	// drainMutex serializes the start, the cancellation and the end of a drain.
+	drainMutex    sync.Mutex
+	drainReceipts drainReceipts
+}
+
 // IsDraining reports whether the server is handing its shards over.
-func (s *Service) IsDraining() (isDraining bool) {
-	s.withLock(func() { isDraining = s.isDraining })
+func (d *drainer) IsDraining() (isDraining bool) {
+	d.inventory.update(func(*claims) { isDraining = d.stateFile.isDraining })
 	return isDraining
 }
 
 // SetDraining starts or cancels a drain, durably. A draining server refuses uploads and attests
 // that it is draining, so that others repair its shards. It deletes nothing and keeps its claims,
 // so cancelling costs nothing. After an error the setting is in effect but may not survive a restart.
-func (s *Service) SetDraining(isDraining bool) error {
-	if members := s.config.Ledger.Current().Members; isDraining && !members.HasFormat(4) {
+func (d *drainer) SetDraining(isDraining bool) error {
+	if members := d.config.Ledger.Current().Members; isDraining && !members.HasFormat(4) {
 		return errors.New("a drain needs archive format 4, in which every holder attests its blocks and its budget; the admins must run `mirrormesh admin upgrade` first")
 	}
-	s.drainMutex.Lock()
-	defer s.drainMutex.Unlock()
-	s.withLock(func() {
-		if isDraining && !s.isDraining {
-			s.drainReceipts.isPending = true
+	d.drainMutex.Lock()
+	defer d.drainMutex.Unlock()
+	d.inventory.update(func(c *claims) {
+		if isDraining && !d.stateFile.isDraining {
+			d.drainReceipts.isPending = true
 		}
-		s.isDraining = isDraining
-		s.inventory.claims.markChanged()
+		d.stateFile.isDraining = isDraining
+		c.markChanged()
 	})
-	s.inventory.announce()
-	if err := errors.Join(s.saveDrainRecord(), s.saveState()); err != nil {
+	d.inventory.announce()
+	if err := errors.Join(d.saveDrainRecord(), d.stateFile.saveState()); err != nil {
 		return fmt.Errorf("draining=%t is in effect, but may not survive a restart; make the disk writable and repeat the command: %w", isDraining, err)
 	}
 	return nil
@@ -42,19 +56,19 @@ func (s *Service) SetDraining(isDraining bool) error {
 
 // RefusesUploads reports whether the server is draining, and saves can do without it. After [Service.FinishDrain] only
 // the membership decides that. Each save then has the receipt of another operator too, so none depends on this server alone.
-func (s *Service) RefusesUploads() bool {
-	if !s.IsDraining() || s.admitDuringDrain() {
+func (d *drainer) RefusesUploads() bool {
+	if !d.IsDraining() || d.admitDuringDrain() {
 		return false
 	}
-	members := s.config.Ledger.Current().Members
-	own := members.FindServerOperator(s.config.Server)
+	members := d.config.Ledger.Current().Members
+	own := members.FindServerOperator(d.config.Server)
 	var others []int
 	for index := range members.Operators {
 		if index != own && len(members.ActiveServers(index)) > 0 {
 			others = append(others, index)
 		}
 	}
-	return own < 0 || len(others) == 0 || len(members.ActiveServers(own)) != 1 || changeset.NewReceiptRule(s.config.Policy, members).Accepts(others)
+	return own < 0 || len(others) == 0 || len(members.ActiveServers(own)) != 1 || changeset.NewReceiptRule(d.config.Policy, members).Accepts(others)
 }
 
 // DrainStatus counts the objects that are stored here and that the archive needs, or may need.
@@ -99,22 +113,22 @@ func (d DrainStatus) IsSafeToStop() bool {
 // MeasureDrain asks isHeldElsewhere about every live object that is stored here, claimed or not.
 // That includes a quarantined one, which may have the last intact copy of some groups.
 // It reads the directories, since the isOccupied flags are lost with the state file.
-func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
-	state := s.config.Ledger.Current()
-	status := DrainStatus{IsDraining: s.IsDraining()}
-	s.withLock(func() { status.admissionCount = s.drainReceipts.admissionCount })
-	uncertified, err := s.pins.findUncertified(state.Header.Epoch)
+func (d *drainer) MeasureDrain(ctx context.Context, isHeldElsewhere func(id content.ID, addedEpoch uint64) bool) (DrainStatus, error) {
+	state := d.config.Ledger.Current()
+	status := DrainStatus{IsDraining: d.IsDraining()}
+	d.inventory.update(func(*claims) { status.admissionCount = d.drainReceipts.admissionCount })
+	uncertified, err := d.pins.findUncertified(state.Header.Epoch)
 	hasDamagedPin := objectstore.IsLost(err) // It could name any own copy.
 	if hasDamagedPin {
 		err = nil
 	}
 	for prefix := 0; err == nil && prefix < objectstore.PrefixCount; prefix++ {
-		stored, listErr := s.store.List(byte(prefix))
-		quarantined, quarantineErr := s.store.ListQuarantined(byte(prefix))
+		stored, listErr := d.store.List(byte(prefix))
+		quarantined, quarantineErr := d.store.ListQuarantined(byte(prefix))
 		err = errors.Join(listErr, quarantineErr, ctx.Err())
 		for _, id := range attestation.SortIDs(append(stored, quarantined...)) {
 			if err == nil {
-				err = s.measureDrainObject(&status, id, uncertified[id] || (hasDamagedPin && !s.isLink(id)), isHeldElsewhere)
+				err = d.measureDrainObject(&status, id, uncertified[id] || (hasDamagedPin && !d.store.IsAdopted(id)), isHeldElsewhere)
 			}
 		}
 	}
@@ -125,11 +139,11 @@ func (s *Service) MeasureDrain(ctx context.Context, isHeldElsewhere func(id cont
 }
 
 // measureDrainObject adds one stored object to status. isUncertified counts only for one that is not live.
-func (s *Service) measureDrainObject(status *DrainStatus, id content.ID, isUncertified bool, isHeldElsewhere func(content.ID, uint64) bool) error {
-	record, isKnown, err := s.config.Ledger.LookupID(id)
+func (d *drainer) measureDrainObject(status *DrainStatus, id content.ID, isUncertified bool, isHeldElsewhere func(content.ID, uint64) bool) error {
+	record, isKnown, err := d.config.Ledger.LookupID(id)
 	isRestorable := false
-	if err == nil && isKnown && s.config.Ledger.Current().FindPurgeEpoch(record) == 0 {
-		isRestorable, err = s.config.Ledger.IsRestorable(record)
+	if err == nil && isKnown && d.config.Ledger.Current().FindPurgeEpoch(record) == 0 {
+		isRestorable, err = d.config.Ledger.IsRestorable(record)
 	}
 	switch {
 	case err != nil:
@@ -144,7 +158,7 @@ func (s *Service) measureDrainObject(status *DrainStatus, id content.ID, isUncer
 	case isUncertified:
 		status.UncertifiedCount++
 	case isKnown:
-		isExpired, err := s.collector.isPastRetention(record)
+		isExpired, err := d.collector.isPastRetention(record)
 		if !isExpired {
 			status.RetiredCount++
 		}

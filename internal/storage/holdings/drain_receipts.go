@@ -1,6 +1,6 @@
 package holdings
 
-// drainReceipts decides whether a draining server signs the receipts that saves lack. Service.mutex guards it.
+// drainReceipts decides whether a draining server signs the receipts that saves lack. The mutex of the inventory guards it.
 type drainReceipts struct {
 	// isPending means that the drain was never reported as safe.
 	isPending bool
@@ -12,16 +12,16 @@ type drainReceipts struct {
 
 // SetReceiptNeeded says whether the other servers cannot sign enough receipts for a save now.
 // A draining server then accepts uploads, until [Service.FinishDrain].
-func (s *Service) SetReceiptNeeded(isNeeded bool) {
-	s.withLock(func() { s.drainReceipts.isNeeded = isNeeded })
+func (d *drainer) SetReceiptNeeded(isNeeded bool) {
+	d.inventory.update(func(*claims) { d.drainReceipts.isNeeded = isNeeded })
 }
 
 // admitDuringDrain reports whether the draining server accepts an upload, and records that for [Service.FinishDrain].
-func (s *Service) admitDuringDrain() (isAdmitted bool) {
-	s.withLock(func() {
-		isAdmitted = s.drainReceipts.isPending && s.drainReceipts.isNeeded
+func (d *drainer) admitDuringDrain() (isAdmitted bool) {
+	d.inventory.update(func(*claims) {
+		isAdmitted = d.drainReceipts.isPending && d.drainReceipts.isNeeded
 		if isAdmitted {
-			s.drainReceipts.admissionCount++
+			d.drainReceipts.admissionCount++
 		}
 	})
 	return isAdmitted
@@ -29,19 +29,19 @@ func (s *Service) admitDuringDrain() (isAdmitted bool) {
 
 // FinishDrain durably ends the effect of [Service.SetReceiptNeeded] for this drain. A status may be reported as safe only
 // after it has returned true. It returns false if an upload was admitted since [Service.MeasureDrain] began to measure status.
-func (s *Service) FinishDrain(status DrainStatus) (isFinished bool, err error) {
-	s.drainMutex.Lock()
-	defer s.drainMutex.Unlock()
+func (d *drainer) FinishDrain(status DrainStatus) (isFinished bool, err error) {
+	d.drainMutex.Lock()
+	defer d.drainMutex.Unlock()
 	var wasPending bool
-	s.withLock(func() {
-		wasPending, isFinished = s.drainReceipts.isPending, s.drainReceipts.admissionCount == status.admissionCount
-		s.drainReceipts.isPending = wasPending && !isFinished
+	d.inventory.update(func(*claims) {
+		wasPending, isFinished = d.drainReceipts.isPending, d.drainReceipts.admissionCount == status.admissionCount
+		d.drainReceipts.isPending = wasPending && !isFinished
 	})
 	if !isFinished || !wasPending {
 		return isFinished, nil
 	}
-	if err := s.saveDrainRecord(); err != nil {
-		s.withLock(func() { s.drainReceipts.isPending = true })
+	if err := d.saveDrainRecord(); err != nil {
+		d.inventory.update(func(*claims) { d.drainReceipts.isPending = true })
 		return false, err
 	}
 	return true, nil

@@ -5,17 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
+	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
-// environment is the ledger, the store and the log, which every part of a [Service] uses. It is immutable.
+// environment is the ledger, the store, the log and the counters, which every part of a [Service] uses. It is immutable.
 type environment struct {
-	config Config
-	logger *slog.Logger
-	store  *objectstore.Store
+	config  Config
+	logger  *slog.Logger
+	store   *objectstore.Store
+	metrics metrics
 }
 
 // logFailure reports whether err is not nil.
@@ -75,4 +79,33 @@ func (e *environment) visitLive(shard uint32, visit func(record ledger.ObjectRec
 		return fmt.Errorf("scan shard=%d: %w", shard, err)
 	}
 	return nil
+}
+
+func (e *environment) getScrubInterval() time.Duration {
+	return min(e.config.Policy.RetentionPeriod/scrubsPerRetention, maxScrubInterval)
+}
+
+// trigger wakes one goroutine. Wake-ups that arrive while it works are merged into one.
+type trigger chan struct{}
+
+func newTrigger() trigger { return make(trigger, 1) }
+
+func (t trigger) fire() { wakeup.Signal(t) }
+
+// acquireSlot takes a slot of a semaphore. The caller releases it by receiving.
+func acquireSlot(ctx context.Context, slots chan struct{}) error {
+	select {
+	case slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+type locker struct{ mutex sync.Mutex }
+
+func (l *locker) withLock(access func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	access()
 }

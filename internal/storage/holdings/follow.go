@@ -222,7 +222,7 @@ func (k *inventoryKeeper) scanShardAndApply(shard uint32, limit int, apply func(
 			storedObjects = append(storedObjects, storedObject{attestation.GetIDPrefix(record.Object.ID), record.AddedEpoch})
 			stored, isLinked = stored.Extend(object.epochs), isLinked || k.store.IsAdopted(record.Object.ID)
 		} else if record.AddedEpoch <= throughEpoch {
-			object.byteCount, object.isOversized = objectstore.Footprint(record.Object.Size), k.isOversized(record.Object)
+			object.byteCount, object.isOversized = objectstore.Footprint(record.Object.Size), k.space.isOversized(record.Object)
 			missing[record.Object.ID] = object
 			hasSkipped, hasFitting = hasSkipped || object.isOversized, hasFitting || !object.isOversized
 			if len(objects) < limit && !object.isOversized {
@@ -233,7 +233,7 @@ func (k *inventoryKeeper) scanShardAndApply(shard uint32, limit int, apply func(
 	if err != nil {
 		return nil, false, err
 	}
-	if k.isFull() && stored.IsZero() && !hasFitting {
+	if k.space.IsFull() && stored.IsZero() && !hasFitting {
 		// There is nothing to claim. The server stays a repairer of the shard while it displaces other copies.
 		for id, object := range missing {
 			object.isOversized = false

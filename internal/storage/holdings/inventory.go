@@ -18,9 +18,10 @@ type Change struct {
 // inventoryKeeper keeps the claims true: it follows the ledger, scans shards, and enters each write and each loss.
 type inventoryKeeper struct {
 	*environment
-	// isOversized and isFull describe the available space.
-	isOversized func(content.Object) bool
-	isFull      func() bool
+	space interface {
+		isOversized(content.Object) bool
+		IsFull() bool
+	}
 	// scanTrigger wakes runFollower, and saveTrigger the writer of the state file.
 	scanTrigger, saveTrigger trigger
 	// scanMutex serializes the scans that compare the ledger with the store. It guards checkedRoots,
@@ -40,32 +41,32 @@ type inventoryKeeper struct {
 }
 
 // Inventory returns what the server holds. It does no I/O. Its epoch is at most the ledger's.
-func (s *Service) Inventory() (inventory attestation.Inventory) {
-	ledgerEpoch := s.getLedgerEpoch()
-	s.inventory.update(func(c *claims) { inventory = c.getInventory() })
+func (k *inventoryKeeper) Inventory() (inventory attestation.Inventory) {
+	ledgerEpoch := k.getLedgerEpoch()
+	k.update(func(c *claims) { inventory = c.getInventory() })
 	inventory.Epoch = min(inventory.Epoch, ledgerEpoch)
 	return inventory
 }
 
 // ShardFlags returns the flags of an attestation. It does no I/O.
-func (s *Service) ShardFlags() (flags attestation.ShardFlags) {
-	s.inventory.update(func(c *claims) { flags = c.getShardFlags() })
-	flags.HasAdoptedTree = len(s.config.AdoptDirectories) > 0
+func (k *inventoryKeeper) ShardFlags() (flags attestation.ShardFlags) {
+	k.update(func(c *claims) { flags = c.getShardFlags() })
+	flags.HasAdoptedTree = len(k.config.AdoptDirectories) > 0
 	return flags
 }
 
 // Changes returns a new channel of changes. Those that the receiver has not taken are merged, so
 // it never blocks the service. An epoch that adds nothing to the claimed shards is no change.
-func (s *Service) Changes() <-chan Change {
+func (k *inventoryKeeper) Changes() <-chan Change {
 	changes := make(chan Change, 1)
-	s.withLock(func() { s.inventory.subscribers = append(s.inventory.subscribers, changes) })
+	k.update(func(*claims) { k.subscribers = append(k.subscribers, changes) })
 	return changes
 }
 
 // ClaimPartially claims an assigned shard whose remaining objects no server can supply, so that the stored ones are audited and counted.
-func (s *Service) ClaimPartially(shard uint32) error {
-	defer s.inventory.announce()
-	_, _, err := s.inventory.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
+func (k *inventoryKeeper) ClaimPartially(shard uint32) error {
+	defer k.announce()
+	_, _, err := k.scanShardAndApply(shard, 0, func(c *claims, missing missingSet) {
 		if c.has(shard, isIncomplete) && c.has(shard, isOccupied) {
 			c.claimShard(shard, missing)
 		}

@@ -14,40 +14,38 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
-// mayHaveLinks reports whether an object's name can be a link into an adopted tree.
-func (s *Service) mayHaveLinks() bool {
-	return len(s.config.AdoptDirectories) > 0 || s.isAdopting.Load() || s.mayHaveStaleLinks.Load()
-}
+// linkCopier replaces links into adopted trees with copies.
+type linkCopier struct {
+	*environment
+	inventory *inventoryKeeper
+	surplus   *surplusTable
+	space     *spaceMonitor
+	damage    *damageChecker
+	ingester  *ingester
 
-// isLink does not rely on mayHaveLinks, since a restored directory may have links that no setting names.
-func (s *Service) isLink(id content.ID) bool { return s.store.IsAdopted(id) }
+	ownCopyTrigger trigger
 
-// recordLink enters a new link. The scan clears hasLinks again if the archive lacks that file.
-func (s *Service) recordLink(id content.ID) {
-	s.withLock(func() {
-		shard := s.getShard(id)
-		s.recordStored(id)
-		s.inventory.claims.setAttestedFlag(shard, hasLinks, true)
-		if s.inventory.claims.has(shard, isClaimed) {
-			s.inventory.claims.shards[shard] |= needsScan
-		}
-	})
+	// inventory.mutex guards the fields below. urgentOwnCopyShards is a subset of ownCopyShards.
+	ownCopyShards, urgentOwnCopyShards attestation.ShardSet
+	// firstCopyShards and uncopiedShards are the arguments of SetFirstCopyShards.
+	firstCopyShards []uint32
+	uncopiedShards  attestation.ShardSet
 }
 
 // SetOwnCopyShards names the shards whose adopted links are to be replaced with copies, in the background.
 // The copies leave [Service.HeadroomBytes], or for a shard in urgent, enough that the server is not full.
-func (s *Service) SetOwnCopyShards(shards, urgent attestation.ShardSet) {
-	s.withLock(func() { s.ownCopyShards, s.urgentOwnCopyShards = shards, urgent })
-	s.reviewDeclinedCopies()
+func (l *linkCopier) SetOwnCopyShards(shards, urgent attestation.ShardSet) {
+	l.inventory.update(func(*claims) { l.ownCopyShards, l.urgentOwnCopyShards = shards, urgent })
+	l.reviewDeclinedCopies()
 	if !shards.IsEmpty() {
-		s.ownCopyTrigger.fire()
+		l.ownCopyTrigger.fire()
 	}
 }
 
 // SetFirstCopyShards orders the copies of the next [Service.SetOwnCopyShards]. Those of first are made first, in that order.
 // Any other waits while it would take space that the links of uncopied need. The caller must not modify first.
-func (s *Service) SetFirstCopyShards(first []uint32, uncopied attestation.ShardSet) {
-	s.withLock(func() { s.firstCopyShards, s.uncopiedShards = first, uncopied })
+func (l *linkCopier) SetFirstCopyShards(first []uint32, uncopied attestation.ShardSet) {
+	l.inventory.update(func(*claims) { l.firstCopyShards, l.uncopiedShards = first, uncopied })
 }
 
 // declinedCopy describes a shard whose links stay, because their copies do not fit.
@@ -57,29 +55,29 @@ type declinedCopy struct {
 }
 
 // getOwnCopyBytes returns the space that copies of links may take.
-func (s *Service) getOwnCopyBytes(isUrgent bool) int64 {
-	reserveBytes := 2 * computeMargin(s.store.Usage())
+func (l *linkCopier) getOwnCopyBytes(isUrgent bool) int64 {
+	reserveBytes := 2 * computeMargin(l.store.Usage())
 	if !isUrgent {
-		reserveBytes = max(reserveBytes, s.HeadroomBytes())
+		reserveBytes = max(reserveBytes, l.space.HeadroomBytes())
 	}
-	return s.GetRepairBytes() + s.estimateEvictableBytes() - reserveBytes
+	return l.space.GetRepairBytes() + l.surplus.estimateEvictableBytes() - reserveBytes
 }
 
 // reviewDeclinedCopies forgets each declined copy that may fit, because space was freed or files were retired.
-func (s *Service) reviewDeclinedCopies() {
+func (l *linkCopier) reviewDeclinedCopies() {
 	var declined map[uint32]declinedCopy
 	var urgent attestation.ShardSet
-	s.withLock(func() { declined, urgent = maps.Clone(s.inventory.claims.declinedCopies), s.urgentOwnCopyShards })
+	l.inventory.update(func(c *claims) { declined, urgent = maps.Clone(c.declinedCopies), l.urgentOwnCopyShards })
 	if len(declined) == 0 {
 		return
 	}
-	routineBytes, urgentBytes := s.getOwnCopyBytes(false), s.getOwnCopyBytes(true)
+	routineBytes, urgentBytes := l.getOwnCopyBytes(false), l.getOwnCopyBytes(true)
 	for shard, entry := range declined {
 		fits := entry.requiredBytes <= routineBytes || (urgent.Contains(shard) && entry.requiredBytes <= urgentBytes)
-		if fits || s.config.Ledger.ShardSummary(shard).ByteCount < entry.shardBytes {
-			s.withLock(func() {
-				delete(s.inventory.claims.declinedCopies, shard)
-				s.inventory.claims.shardFlags = nil
+		if fits || l.config.Ledger.ShardSummary(shard).ByteCount < entry.shardBytes {
+			l.inventory.update(func(c *claims) {
+				delete(c.declinedCopies, shard)
+				c.shardFlags = nil
 			})
 		}
 	}
@@ -87,104 +85,104 @@ func (s *Service) reviewDeclinedCopies() {
 
 // declineCopies reports whether the copies of objects, the links of shard, do not fit together. The shard is then
 // attested as oversized, so that other servers make the copy and no drain waits for it. A part would count for nothing.
-func (s *Service) declineCopies(shard uint32, objects []content.Object) bool {
-	entry := declinedCopy{shardBytes: s.config.Ledger.ShardSummary(shard).ByteCount}
+func (l *linkCopier) declineCopies(shard uint32, objects []content.Object) bool {
+	entry := declinedCopy{shardBytes: l.config.Ledger.ShardSummary(shard).ByteCount}
 	for _, object := range objects {
 		entry.requiredBytes += objectstore.Footprint(object.Size)
 	}
 	var isUrgent bool
-	s.withLock(func() { isUrgent = s.urgentOwnCopyShards.Contains(shard) })
-	usableBytes := s.getOwnCopyBytes(isUrgent)
+	l.inventory.update(func(*claims) { isUrgent = l.urgentOwnCopyShards.Contains(shard) })
+	usableBytes := l.getOwnCopyBytes(isUrgent)
 	if len(objects) == 0 || entry.requiredBytes <= usableBytes {
 		return false
 	}
-	s.logger.Warn("too little space to copy adopted files, which stay links", "shard", shard, "required_bytes", entry.requiredBytes, "usable_bytes", max(0, usableBytes))
-	s.withLock(func() { s.inventory.claims.declinedCopies[shard], s.inventory.claims.shardFlags = entry, nil })
+	l.logger.Warn("too little space to copy adopted files, which stay links", "shard", shard, "required_bytes", entry.requiredBytes, "usable_bytes", max(0, usableBytes))
+	l.inventory.update(func(c *claims) { c.declinedCopies[shard], c.shardFlags = entry, nil })
 	return true
 }
 
 // replaceLinks goes on past a shard that fails, and returns the first error.
-func (s *Service) replaceLinks(ctx context.Context) (firstErr error) {
+func (l *linkCopier) replaceLinks(ctx context.Context) (firstErr error) {
 	var first []uint32
-	s.withLock(func() { first = s.firstCopyShards })
+	l.inventory.update(func(*claims) { first = l.firstCopyShards })
 	attempted := map[uint32]bool{}
 	for _, shard := range first {
 		var isFirst bool // Another adopter may have made the copy since this pass began.
-		s.withLock(func() { isFirst = slices.Contains(s.firstCopyShards, shard) })
-		if isFirst && s.isCopyPending(shard) && ctx.Err() == nil {
+		l.inventory.update(func(*claims) { isFirst = slices.Contains(l.firstCopyShards, shard) })
+		if isFirst && l.isCopyPending(shard) && ctx.Err() == nil {
 			attempted[shard] = true
-			firstErr = cmp.Or(firstErr, s.replaceShardLinks(ctx, shard))
+			firstErr = cmp.Or(firstErr, l.replaceShardLinks(ctx, shard))
 		}
 	}
-	reservedBytes := s.estimateUncopiedBytes()
-	for _, shard := range s.inventory.listShards(hasLinks) {
-		if attempted[shard] || !s.isCopyPending(shard) || ctx.Err() != nil {
+	reservedBytes := l.estimateUncopiedBytes()
+	for _, shard := range l.inventory.listShards(hasLinks) {
+		if attempted[shard] || !l.isCopyPending(shard) || ctx.Err() != nil {
 			continue
 		}
-		if reservedBytes > 0 && reservedBytes+s.estimateCopyBytes(shard) > s.getOwnCopyBytes(false) {
+		if reservedBytes > 0 && reservedBytes+l.estimateCopyBytes(shard) > l.getOwnCopyBytes(false) {
 			continue // Not declined, so that this server stays the next in line for the shard.
 		}
-		firstErr = cmp.Or(firstErr, s.replaceShardLinks(ctx, shard))
-		reservedBytes = s.estimateUncopiedBytes()
+		firstErr = cmp.Or(firstErr, l.replaceShardLinks(ctx, shard))
+		reservedBytes = l.estimateUncopiedBytes()
 	}
 	return firstErr
 }
 
 // isCopyPending reports whether shard has links that are to be replaced, and whose copies were not declined.
-func (s *Service) isCopyPending(shard uint32) (isPending bool) {
-	s.withLock(func() {
-		_, isDeclined := s.inventory.claims.declinedCopies[shard]
-		isPending = s.inventory.claims.has(shard, hasLinks) && s.ownCopyShards.Contains(shard) && !isDeclined
+func (l *linkCopier) isCopyPending(shard uint32) (isPending bool) {
+	l.inventory.update(func(c *claims) {
+		_, isDeclined := c.declinedCopies[shard]
+		isPending = c.has(shard, hasLinks) && l.ownCopyShards.Contains(shard) && !isDeclined
 	})
 	return isPending
 }
 
 // estimateCopyBytes returns the space of all files of shard. It does no I/O.
-func (s *Service) estimateCopyBytes(shard uint32) int64 {
-	summary := s.config.Ledger.ShardSummary(shard)
+func (l *linkCopier) estimateCopyBytes(shard uint32) int64 {
+	summary := l.config.Ledger.ShardSummary(shard)
 	return objectstore.Footprint(summary.ByteCount) + summary.FileCount*objectstore.Footprint(0)
 }
 
 // estimateUncopiedBytes returns the space of the pending copies that no adopter has made.
-func (s *Service) estimateUncopiedBytes() (byteCount int64) {
+func (l *linkCopier) estimateUncopiedBytes() (byteCount int64) {
 	var uncopied attestation.ShardSet
-	s.withLock(func() { uncopied = s.uncopiedShards })
+	l.inventory.update(func(*claims) { uncopied = l.uncopiedShards })
 	for shard := range uncopied.All() {
-		if s.isCopyPending(shard) {
-			byteCount += s.estimateCopyBytes(shard)
+		if l.isCopyPending(shard) {
+			byteCount += l.estimateCopyBytes(shard)
 		}
 	}
 	return byteCount
 }
 
-func (s *Service) replaceShardLinks(ctx context.Context, shard uint32) error {
+func (l *linkCopier) replaceShardLinks(ctx context.Context, shard uint32) error {
 	var objects []content.Object
-	err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
-		if isPresent && s.isLink(record.Object.ID) {
+	err := l.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
+		if isPresent && l.store.IsAdopted(record.Object.ID) {
 			objects = append(objects, record.Object)
 		}
 	})
-	if err != nil || s.declineCopies(shard, objects) {
+	if err != nil || l.declineCopies(shard, objects) {
 		return err
 	}
 	if len(objects) > 0 {
-		s.logger.Info("copying adopted files, because too few other servers keep copies of their own", "shard", shard, "object_count", len(objects))
+		l.logger.Info("copying adopted files, because too few other servers keep copies of their own", "shard", shard, "object_count", len(objects))
 	}
-	err = s.Store(ctx, slices.Values(objects), s.openStream)
+	err = l.ingester.Store(ctx, slices.Values(objects), l.openStream)
 	if errors.Is(err, content.ErrMismatch) {
 		for _, object := range objects {
-			if s.isLink(object.ID) {
-				s.ReportDamage(object.ID)
+			if l.store.IsAdopted(object.ID) {
+				l.damage.ReportDamage(object.ID)
 			}
 		}
 	}
-	_, _, scanErr := s.inventory.scanShard(shard, 0)
-	s.inventory.announce()
+	_, _, scanErr := l.inventory.scanShard(shard, 0)
+	l.inventory.announce()
 	return errors.Join(err, scanErr)
 }
 
-func (s *Service) openStream(object content.Object) (io.ReadCloser, error) {
-	reader, err := s.store.Open(object)
+func (l *linkCopier) openStream(object content.Object) (io.ReadCloser, error) {
+	reader, err := l.store.Open(object)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ type metrics struct {
 	storedObjects, storedBytes, damagedObjects, deletedObjects, evictedObjects prometheus.Counter
 }
 
-func newMetrics(s *Service) metrics {
+func (s *Service) registerGauges() {
 	factory := promauto.With(s.config.Metrics)
 	addGauge := func(name, help string, read func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "mirrormesh_storage_" + name, Help: help}, func() float64 { return float64(read()) })
@@ -22,20 +22,23 @@ func newMetrics(s *Service) metrics {
 			return 0
 		})
 	}
-	newCounter := func(name, help string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts{Name: "mirrormesh_storage_" + name, Help: help})
-	}
 	addGauge("used_bytes", "Space of objects, trees, pins and temporary files.", func() int64 { return s.Usage().UsedBytes })
 	addGauge("available_bytes", "Space that the quota and the disk still allow.", func() int64 { return s.Usage().AvailableBytes })
 	addGauge("quota_bytes", "The configured quota, or 0.", func() int64 { return s.config.QuotaBytes })
-	addGauge("claimed_shards", "Shards in the inventory.", func() int64 { return int64(len(s.inventory.listShards(isClaimed))) })
+	addGauge("claimed_shards", "Shards in the inventory.", func() int64 { return int64(len(s.listShards(isClaimed))) })
 	addGauge("incomplete_shards", "Assigned or claimed shards that lack objects.", func() int64 { return int64(len(s.IncompleteShards())) })
-	addGauge("oversized_shards", "Shards with a file that exceeds the available space.", func() int64 { return int64(len(s.inventory.listShards(hasOversized))) })
+	addGauge("oversized_shards", "Shards with a file that exceeds the available space.", func() int64 { return int64(len(s.listShards(hasOversized))) })
 	addGauge("inventory_epoch", "The epoch of the inventory.", func() int64 { return int64(s.Inventory().Epoch) })
 	addGauge("pins", "Unexpired pins.", func() int64 { return int64(s.store.PinCount()) })
 	addFlag("full", "1 if the server takes no further objects.", s.IsFull)
 	addFlag("draining", "1 if the server is draining.", s.IsDraining)
 	addFlag("scrubbing", "1 during a full-speed scrub.", s.IsScrubbing)
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "mirrormesh_storage_" + name, Help: help})
+	}
 	return metrics{
 		storedObjects:  newCounter("written_objects_total", "Objects stored by uploads and repairs."),
 		storedBytes:    newCounter("written_bytes_total", "Bytes stored by uploads and repairs."),

@@ -73,13 +73,13 @@ func (p pinKeeper) findUncertified(epoch uint64) (map[content.ID]bool, error) {
 }
 
 // CountPins returns how often the unexpired pins name an object of each shard. It reads every pin.
-func (s *Service) CountPins() (map[uint32]int64, error) {
+func (p pinKeeper) CountPins() (map[uint32]int64, error) {
 	counts := map[uint32]int64{}
-	return counts, s.store.VisitPinned(s.getLedgerEpoch(), func(id content.ID, _ objectstore.PinEpochs) error {
-		counts[s.getShard(id)]++
+	return counts, p.store.VisitPinned(p.getLedgerEpoch(), func(id content.ID, _ objectstore.PinEpochs) error {
+		counts[p.getShard(id)]++
 		return nil
 	})
 }
 
 // RestorePins takes back the pins that [objectstore.MovePins] moved into directory, so that they expire.
-func (s *Service) RestorePins(directory string) error { return s.store.RestorePins(directory) }
+func (p pinKeeper) RestorePins(directory string) error { return p.store.RestorePins(directory) }

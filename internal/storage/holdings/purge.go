@@ -61,7 +61,7 @@ func (c *collector) deletePurgedBatch(ids []content.ID) error {
 	var errs []error
 	for voidedEpoch, purged := range idsByVoidedEpoch {
 		isVoid := func(pin objectstore.PinEpochs) bool { return pin.LastValidEpoch <= voidedEpoch }
-		errs = append(errs, c.afterRemoval(c.store.RemoveVoided(purged, isVoid, c.isExpired)))
+		errs = append(errs, c.losses.afterRemoval(c.store.RemoveVoided(purged, isVoid, c.isExpired)))
 	}
 	return errors.Join(errs...)
 }
@@ -97,8 +97,8 @@ func (c *collector) deletePurgedWrites(ids ...content.ID) {
 	}
 }
 
-// findPurged returns the indexes of the objects for which a purge is in effect.
-func (c *collector) findPurged(objects []content.Object) ([]uint32, error) {
+// FindPurged returns the indexes of the objects for which a purge is in effect.
+func (c *collector) FindPurged(objects []content.Object) ([]uint32, error) {
 	state := c.config.Ledger.Current()
 	if !state.Members.HasFormat(2) || state.Members.AdminRevision == 0 { // Every purge advances the revision.
 		return nil, nil
@@ -138,7 +138,7 @@ func (c *collector) deleteUncommittedPurges(ctx context.Context) error {
 		isVoid := func(pin objectstore.PinEpochs) bool {
 			return pin.LastValidEpoch < c.config.Policy.MaxReceiptEpoch(purgeEpoch)
 		}
-		err = errors.Join(err, c.afterRemoval(c.store.RemoveVoided(ids, isVoid, isLedgerUnchanged)))
+		err = errors.Join(err, c.losses.afterRemoval(c.store.RemoveVoided(ids, isVoid, isLedgerUnchanged)))
 	}
 	return err
 }

@@ -59,8 +59,8 @@ func (p *purgedAdoptedFiles) update(ctx context.Context) error {
 }
 
 // ListPurgedAdopted returns the files of the adopted trees that have purged bytes and still exist.
-func (s *Service) ListPurgedAdopted() []string {
-	p := &s.collector.purgedAdopted
+func (c *collector) ListPurgedAdopted() []string {
+	p := &c.purgedAdopted
 	p.mutex.Lock()
 	paths := slices.Clone(p.paths)
 	p.mutex.Unlock()

@@ -8,16 +8,16 @@ import (
 
 // restoreParts suspends the uploads that an earlier process had begun. Each part is rewritten in
 // place in the background, which restores its hash states. A request that resumes it waits for that.
-func (s *Service) restoreParts() {
-	for _, part := range s.store.TakeParts() {
-		if time.Since(part.ReceivedAt) > s.getOrphanRetention() {
+func (g *ingester) restoreParts() {
+	for _, part := range g.store.TakeParts() {
+		if time.Since(part.ReceivedAt) > g.getOrphanRetention() {
 			_ = part.File.Close() // Read-only.
-			s.store.DeletePart(part)
+			g.store.DeletePart(part)
 			continue
 		}
-		incoming, output := s.newIncomingObject(part.LastValidEpoch)
+		incoming, output := g.newIncomingObject(part.LastValidEpoch)
 		incoming.offset, incoming.suspendedAt, incoming.isRestored = part.Size, part.ReceivedAt, true
-		incoming.startEpoch = s.pins.estimatePublisherEpoch(part.LastValidEpoch)
+		incoming.startEpoch = g.pins.estimatePublisherEpoch(part.LastValidEpoch)
 		started := make(chan struct{})
 		source := &partReader{file: part.File, prefix: io.NewSectionReader(part.File, 0, part.Size), incoming: incoming, markStarted: sync.OnceFunc(func() { close(started) })}
 		go func() {
@@ -30,7 +30,7 @@ func (s *Service) restoreParts() {
 		case <-incoming.done:
 			incoming.abort()
 		default:
-			s.suspended.suspend(part.Object, incoming)
+			g.suspended.suspend(part.Object, incoming)
 		}
 	}
 }

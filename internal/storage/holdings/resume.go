@@ -47,15 +47,15 @@ type incomingObject struct {
 }
 
 // newIncomingObject also returns the reader of the object's input.
-func (s *Service) newIncomingObject(lastValidEpoch uint64) (*incomingObject, *io.PipeReader) {
+func (g *ingester) newIncomingObject(lastValidEpoch uint64) (*incomingObject, *io.PipeReader) {
 	output, input := io.Pipe()
-	incoming := &incomingObject{batch: s.store.NewBatch(), input: input, done: make(chan struct{}), startEpoch: s.getLedgerEpoch(), isLate: s.suspended.isClosed.Load()}
+	incoming := &incomingObject{batch: g.store.NewBatch(), input: input, done: make(chan struct{}), startEpoch: g.getLedgerEpoch(), isLate: g.suspended.isClosed.Load()}
 	incoming.batch.LastValidEpoch = lastValidEpoch
 	return incoming, output
 }
 
-func (s *Service) startIncomingObject(object content.Object, lastValidEpoch uint64) *incomingObject {
-	incoming, output := s.newIncomingObject(lastValidEpoch)
+func (g *ingester) startIncomingObject(object content.Object, lastValidEpoch uint64) *incomingObject {
+	incoming, output := g.newIncomingObject(lastValidEpoch)
 	go incoming.write(object, output, objectstore.Part{}, output)
 	return incoming
 }
@@ -181,9 +181,9 @@ func (t *suspendedObjects) close() {
 
 // isAbandoned reports whether a suspended object is too old, uses space that is needed, or was
 // certified without this server, so that its publisher will not return.
-func (s *Service) isAbandoned(object content.Object, incoming *incomingObject) bool {
-	record, _, _ := s.config.Ledger.LookupID(object.ID) // After an error the other conditions decide.
-	return record.AddedEpoch > incoming.startEpoch || time.Since(incoming.suspendedAt) > s.getOrphanRetention() || s.store.Usage().AvailableBytes == 0
+func (g *ingester) isAbandoned(object content.Object, incoming *incomingObject) bool {
+	record, _, _ := g.config.Ledger.LookupID(object.ID) // After an error the other conditions decide.
+	return record.AddedEpoch > incoming.startEpoch || time.Since(incoming.suspendedAt) > g.getOrphanRetention() || g.store.Usage().AvailableBytes == 0
 }
 
 // addResumable stores object from body, which starts at offset. If body fails, the bytes received
@@ -192,7 +192,7 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 	if err := w.commit(); err != nil {
 		return err
 	}
-	suspended := &w.service.suspended
+	suspended := w.ingester.suspended
 	incoming := suspended.take(object)
 	if incoming != nil && incoming.offset != offset {
 		incoming.abort()
@@ -202,7 +202,7 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 		return fmt.Errorf("%w: this server no longer has object %s up to offset=%d", ErrPartLost, object.ID, offset)
 	}
 	if incoming == nil {
-		incoming = w.service.startIncomingObject(object, w.pin.LastValidEpoch())
+		incoming = w.ingester.startIncomingObject(object, w.pin.LastValidEpoch())
 	}
 	byteCount, err := io.CopyN(incoming.input, body, object.Size-offset)
 	incoming.offset += byteCount
@@ -224,7 +224,7 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 	if incoming.err != nil {
 		return incoming.err
 	}
-	w.service.recordUpload(object.ID)
+	w.ingester.surplus.recordUpload(object.ID)
 	w.ids = append(w.ids, object.ID)
 	w.byteCount += object.Size
 	return w.commit()

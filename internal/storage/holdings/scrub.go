@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
@@ -44,12 +45,29 @@ type ScrubStatus struct {
 	MissingCount int64 `json:"missing_count"`
 }
 
+// scrubber hashes every stored object, in the background and on request.
+type scrubber struct {
+	*environment
+	inventory *inventoryKeeper
+	losses    *lossTracker
+	stateFile *stateFile
+	space     *spaceMonitor
+	collector *collector
+	damage    *damageChecker
+
+	scrubCount atomic.Int32
+	scrubSlot  chan struct{}
+	// locker guards scrubStatus.
+	locker
+	scrubStatus ScrubStatus
+}
+
 // IsScrubbing reports whether a call of [Service.Scrub] is in progress. The background scrub,
 // which runs for days, does not count.
-func (s *Service) IsScrubbing() bool { return s.scrubCount.Load() > 0 }
+func (s *scrubber) IsScrubbing() bool { return s.scrubCount.Load() > 0 }
 
 // ScrubStatus returns the progress of [Service.Scrub].
-func (s *Service) ScrubStatus() (status ScrubStatus) {
+func (s *scrubber) ScrubStatus() (status ScrubStatus) {
 	s.withLock(func() { status = s.scrubStatus })
 	status.IsRunning = s.IsScrubbing()
 	return status
@@ -58,13 +76,13 @@ func (s *Service) ScrubStatus() (status ScrubStatus) {
 // Scrub looks for every claimed or assigned object and then hashes every stored one, at the disk's speed.
 // When it returns nil, the inventory covers no object that was absent or damaged when it was
 // called. Concurrent calls run one after another.
-func (s *Service) Scrub(ctx context.Context) error {
+func (s *scrubber) Scrub(ctx context.Context) error {
 	_, err := s.ScrubAndReport(ctx)
 	return err
 }
 
 // ScrubAndReport is [Service.Scrub], and returns the status of this scrub, which the next one resets.
-func (s *Service) ScrubAndReport(ctx context.Context) (status ScrubStatus, err error) {
+func (s *scrubber) ScrubAndReport(ctx context.Context) (status ScrubStatus, err error) {
 	s.scrubCount.Add(1)
 	defer s.scrubCount.Add(-1)
 	if err := acquireSlot(ctx, s.scrubSlot); err != nil {
@@ -77,7 +95,7 @@ func (s *Service) ScrubAndReport(ctx context.Context) (status ScrubStatus, err e
 }
 
 // scrubObjects runs one scrub. The caller holds scrubSlot.
-func (s *Service) scrubObjects(ctx context.Context) error {
+func (s *scrubber) scrubObjects(ctx context.Context) error {
 	s.withLock(func() { s.scrubStatus = ScrubStatus{} })
 	if err := s.countMissingObjects(ctx); err != nil {
 		return fmt.Errorf("scrub: %w", err)
@@ -100,7 +118,7 @@ func (s *Service) scrubObjects(ctx context.Context) error {
 		firstErr = cmp.Or(firstErr, s.scrubPrefix(byte(prefix), onRead, onObject))
 		s.withLock(func() { s.scrubStatus.Progress = float64(prefix+1) / objectstore.PrefixCount })
 	}
-	s.updateFull()
+	s.space.updateFull()
 	if err := cmp.Or(ctx.Err(), firstErr); err != nil {
 		return fmt.Errorf("scrub: %w", err)
 	}
@@ -108,11 +126,11 @@ func (s *Service) scrubObjects(ctx context.Context) error {
 }
 
 // countMissingObjects scans the claimed and assigned shards, and sets ScrubStatus.MissingCount. A file of the wrong size counts as damaged instead.
-func (s *Service) countMissingObjects(ctx context.Context) error {
+func (s *scrubber) countMissingObjects(ctx context.Context) error {
 	if err := s.inventory.scanShards(ctx, isClaimed|isAssigned); err != nil {
 		return err
 	}
-	for _, shard := range s.IncompleteShards() {
+	for _, shard := range s.losses.IncompleteShards() {
 		err := s.visitLive(shard, func(record ledger.ObjectRecord, isPresent bool) {
 			if !isPresent && s.store.IsAbsent(record.Object.ID) {
 				s.withLock(func() { s.scrubStatus.MissingCount++ })
@@ -128,7 +146,7 @@ func (s *Service) countMissingObjects(ctx context.Context) error {
 // scrubPrefix deletes the expired objects of one directory, hashes the others, restores the
 // quarantined ones that are intact, and recounts the directory.
 // An object that cannot be checked now does not stop the others.
-func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDamaged bool) error) error {
+func (s *scrubber) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDamaged bool) error) error {
 	ids, err := s.store.List(prefix)
 	quarantined, quarantineErr := s.store.ListQuarantined(prefix)
 	err = errors.Join(err, quarantineErr)
@@ -146,9 +164,9 @@ func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDa
 	s.logFailure("delete retired objects", s.collector.remove(expired, s.collector.isExpired))
 	var firstErr error
 	for _, id := range ids {
-		err := s.checkObject(id, onRead)
+		err := s.damage.checkObject(id, onRead)
 		if err == nil {
-			s.withLock(func() { s.inventory.claims.markOccupied(s.getShard(id)) })
+			s.inventory.update(func(c *claims) { c.markOccupied(s.getShard(id)) })
 		} else if !objectstore.IsLost(err) {
 			firstErr = cmp.Or(firstErr, err)
 		}
@@ -161,22 +179,18 @@ func (s *Service) scrubPrefix(prefix byte, onRead writerFunc, onObject func(isDa
 			return err
 		} else if isRestored {
 			s.logger.Info("quarantined object is intact and was restored", "id", id)
-			if s.isLink(id) {
-				s.recordLink(id)
+			if s.store.IsAdopted(id) {
+				s.losses.recordLink(id)
 			}
-			s.inventory.update(func(*claims) { s.recordStored(id) })
+			s.inventory.update(func(*claims) { s.losses.recordStored(id) })
 			s.inventory.scanTrigger.fire()
 		}
 	}
 	return cmp.Or(firstErr, s.store.Recount(prefix))
 }
 
-func (s *Service) getScrubInterval() time.Duration {
-	return min(s.config.Policy.RetentionPeriod/scrubsPerRetention, maxScrubInterval)
-}
-
 // runScrubber scrubs one prefix at a time, at the configured rate.
-func (s *Service) runScrubber(ctx context.Context) {
+func (s *scrubber) runScrubber(ctx context.Context) {
 	var debt time.Duration
 	throttle := func(byteCount int) error {
 		debt += time.Duration(float64(byteCount) / float64(s.config.ScrubBytesPerSecond) * float64(time.Second))
@@ -188,14 +202,14 @@ func (s *Service) runScrubber(ctx context.Context) {
 	}
 	for {
 		var position scrubPosition
-		s.withLock(func() { position = s.scrubPosition })
+		s.inventory.update(func(*claims) { position = s.stateFile.scrubPosition })
 		// The bound covers a position that was saved under a clock that was ahead.
 		if position.Prefix == 0 && wakeup.Sleep(ctx, min(time.Until(time.Unix(position.StartUnix, 0)), s.getScrubInterval())) != nil {
 			return
 		}
 		if position.Prefix == 0 {
 			position.StartUnix = time.Now().Unix()
-			s.requestClaimScan()
+			s.losses.requestClaimScan()
 		}
 		err := s.scrubPrefix(byte(position.Prefix), throttle, func(bool) error { return throttle(seekCostBytes) })
 		// A prefix that fails is left for the next pass, so that it does not block the others.
@@ -206,7 +220,7 @@ func (s *Service) runScrubber(ctx context.Context) {
 		if position.Prefix == objectstore.PrefixCount {
 			position = scrubPosition{StartUnix: time.Unix(position.StartUnix+1, 0).Add(s.getScrubInterval()).Unix()}
 		}
-		s.withLock(func() { s.scrubPosition, s.inventory.claims.isUnsaved = position, true })
+		s.inventory.update(func(c *claims) { s.stateFile.scrubPosition, c.isUnsaved = position, true })
 		s.inventory.announce()
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestLongRetentionPeriodDelaysNoScrub(t *testing.T) {
-	s := &Service{environment: &environment{config: Config{Policy: membership.DefaultPolicy()}}}
+	s := &environment{config: Config{Policy: membership.DefaultPolicy()}}
 	expected := s.getScrubInterval()
 	s.config.Policy.RetentionPeriod = 87600 * time.Hour
 	if actual := s.getScrubInterval(); actual != expected {

@@ -12,15 +12,12 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -75,74 +72,26 @@ type Config struct {
 	FileSystem objectstore.FileSystem
 }
 
-// Service is a server's storage. Its methods are safe for concurrent use.
+// Service is a server's storage: one part for each job, and their background work. Its methods are safe for concurrent use.
 type Service struct {
 	*environment
-	inventory *inventoryKeeper
-	pins      pinKeeper
-	collector *collector
-	metrics   metrics
-	// savedRetractionTimes is the content of surplusRecordName. Only the background eviction uses it.
-	savedRetractionTimes map[uint32]int64
-
-	proofChecks singleflight.Group
-	// saveMutex serializes writes of the state file.
-	saveMutex sync.Mutex
-	// evictMutex serializes the deletions of surplus copies.
-	evictMutex sync.Mutex
-	// drainMutex serializes the start, the cancellation and the end of a drain.
-	drainMutex sync.Mutex
-
-	// inventory.mutex guards the fields below, since most decisions about them depend on the claims.
-	// claimScanRequestCount counts the requests for scanClaimedObjects that no finished scan has followed.
-	claimScanRequestCount int
-	suspects              map[content.ID]bool
-	scrubPosition         scrubPosition
-	scrubStatus           ScrubStatus
-	adoptStatus           AdoptStatus
-	adoptResult           AdoptResult
-	allocationFailure     allocationFailure
-	isDraining            bool
-	drainReceipts         drainReceipts
-	needsRecount          bool
-	needsRecovery         bool // It lasts from a start without saved counters until checkAtStart has finished.
-	ownCopyShards         attestation.ShardSet
-	// urgentOwnCopyShards is a subset of ownCopyShards.
-	urgentOwnCopyShards attestation.ShardSet
-	// firstCopyShards and uncopiedShards are the arguments of SetFirstCopyShards.
-	firstCopyShards []uint32
-	uncopiedShards  attestation.ShardSet
-	// quarantinedIDs holds the live objects in the quarantine of a full or draining server, as of the collector's last pass.
-	quarantinedIDs map[content.ID]bool
-	// accessErr is the result of [Service.GetAccessError].
-	accessErr error
-	// requiredShards is the argument of [Service.SetRequiredShards].
-	requiredShards attestation.ShardSet
-	surplus        map[uint32]*surplusShard
-	isStillSafe    func(content.ID) bool
-	// loadedRetractionTimes holds the entries of surplusRecordName that are not in surplus yet.
-	loadedRetractionTimes map[uint32]int64
-	// uploadTimes holds the time of the last upload to each shard, for Policy.SurplusDelay.
-	uploadTimes map[uint32]time.Time
-
-	isFull atomic.Bool
-	// mayHaveStaleLinks is set from a change of the adopted directories until a walk has succeeded.
-	mayHaveStaleLinks atomic.Bool
-	// isAdopting holds repairs back until the adopted trees were read, to avoid second copies.
-	isAdopting atomic.Bool
-	scrubCount atomic.Int32
-	scrubSlot  chan struct{}
-	adoptSlot  chan struct{}
-	suspended  suspendedObjects
-
-	damageTrigger, claimScanTrigger, adoptTrigger, evictTrigger, ownCopyTrigger, treeTrigger trigger
-}
-
-// trigger wakes one goroutine. Wake-ups that arrive while it works are merged into one.
-type trigger chan struct{}
-
-func (t trigger) fire() {
-	wakeup.Signal(t)
+	suspended *suspendedObjects
+	*inventoryKeeper
+	pinKeeper
+	*linkGuard
+	*lossTracker
+	*stateFile
+	*surplusTable
+	*spaceMonitor
+	*collector
+	*evictor
+	*drainer
+	*damageChecker
+	*ingester
+	*scrubber
+	*adopter
+	*linkCopier
+	*recoverer
 }
 
 // New opens the storage in config.DataDirectory. It reads one state file and lists no
@@ -153,7 +102,7 @@ func New(config Config) (*Service, error) {
 			config.QuotaBytes, config.ScrubBytesPerSecond)
 	}
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
-	var s *Service
+	s := &Service{suspended: &suspendedObjects{}}
 	store, err := objectstore.Open(config.DataDirectory, objectstore.Options{
 		QuotaBytes: config.QuotaBytes, FileSystem: config.FileSystem,
 		Evict: func(requiredBytes int64) { s.reclaimSpace(requiredBytes) },
@@ -161,32 +110,67 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	shared := &environment{config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), store: store}
-	s = &Service{
-		environment: shared, pins: pinKeeper{shared},
-		suspects: map[content.ID]bool{},
-		surplus:  map[uint32]*surplusShard{}, uploadTimes: map[uint32]time.Time{},
-		scrubSlot: make(chan struct{}, 1), adoptSlot: make(chan struct{}, 1),
-		damageTrigger: make(trigger, 1), claimScanTrigger: make(trigger, 1),
-		adoptTrigger: make(trigger, 1), evictTrigger: make(trigger, 1), ownCopyTrigger: make(trigger, 1),
-		treeTrigger: make(trigger, 1),
-	}
-	s.inventory = &inventoryKeeper{
-		environment: shared, isOversized: s.isOversized, isFull: s.IsFull, claims: newClaims(config.Policy.ShardBits),
-		scanTrigger: make(trigger, 1), saveTrigger: make(trigger, 1),
-	}
-	s.collector = &collector{environment: shared, afterRemoval: s.afterRemoval, purgedAdopted: purgedAdoptedFiles{environment: shared}}
+	s.buildParts(&environment{config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), store: store, metrics: newMetrics(config.Metrics)})
 	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
 	s.mayHaveStaleLinks.Store(s.isAdopting.Load())
-	if err := s.loadState(); err != nil {
+	hasState, err := s.loadState()
+	if err == nil {
+		err = s.loadDrainRecord(hasState)
+	}
+	if err != nil {
 		return nil, err
 	}
 	s.logFailure("save storage state", s.saveState()) // Unconfirmed claims are marked before the ledger can advance.
-	s.metrics = newMetrics(s)
+	s.registerGauges()
 	s.loadRetractionTimes()
 	s.restoreParts()
 	s.updateFull()
 	return s, nil
+}
+
+// buildParts builds each part after those that it uses. Only the inventory calls a later one.
+func (s *Service) buildParts(shared *environment) {
+	s.environment, s.pinKeeper = shared, pinKeeper{shared}
+	s.inventoryKeeper = &inventoryKeeper{environment: shared, claims: newClaims(shared.config.Policy.ShardBits), scanTrigger: newTrigger(), saveTrigger: newTrigger()}
+	s.linkGuard = &linkGuard{environment: shared, adoptTrigger: newTrigger()}
+	s.lossTracker = &lossTracker{environment: shared, inventory: s.inventoryKeeper, links: s.linkGuard, claimScanTrigger: newTrigger()}
+	s.stateFile = &stateFile{environment: shared, inventory: s.inventoryKeeper, links: s.linkGuard, losses: s.lossTracker}
+	s.surplusTable = &surplusTable{
+		environment: shared, inventory: s.inventoryKeeper, evictTrigger: newTrigger(),
+		retracted: map[uint32]*surplusShard{}, uploadTimes: map[uint32]time.Time{},
+	}
+	s.spaceMonitor = &spaceMonitor{environment: shared, inventory: s.inventoryKeeper, suspended: s.suspended, surplus: s.surplusTable}
+	s.inventoryKeeper.space = s.spaceMonitor
+	s.collector = &collector{environment: shared, losses: s.lossTracker, purgedAdopted: purgedAdoptedFiles{environment: shared}}
+	s.evictor = &evictor{
+		environment: shared, inventory: s.inventoryKeeper, suspended: s.suspended, losses: s.lossTracker, stateFile: s.stateFile,
+		surplus: s.surplusTable, space: s.spaceMonitor,
+	}
+	s.drainer = &drainer{environment: shared, inventory: s.inventoryKeeper, pins: s.pinKeeper, stateFile: s.stateFile, collector: s.collector}
+	s.damageChecker = &damageChecker{
+		environment: shared, inventory: s.inventoryKeeper, links: s.linkGuard, losses: s.lossTracker,
+		damageTrigger: newTrigger(), treeTrigger: newTrigger(), suspects: map[content.ID]bool{},
+	}
+	s.ingester = &ingester{
+		environment: shared, inventory: s.inventoryKeeper, pins: s.pinKeeper, suspended: s.suspended, losses: s.lossTracker,
+		surplus: s.surplusTable, space: s.spaceMonitor, collector: s.collector, evictor: s.evictor,
+	}
+	s.scrubber = &scrubber{
+		environment: shared, inventory: s.inventoryKeeper, losses: s.lossTracker, stateFile: s.stateFile, space: s.spaceMonitor,
+		collector: s.collector, damage: s.damageChecker, scrubSlot: make(chan struct{}, 1),
+	}
+	s.adopter = &adopter{
+		environment: shared, inventory: s.inventoryKeeper, links: s.linkGuard, losses: s.lossTracker, space: s.spaceMonitor,
+		collector: s.collector, adoptSlot: make(chan struct{}, 1),
+	}
+	s.linkCopier = &linkCopier{
+		environment: shared, inventory: s.inventoryKeeper, surplus: s.surplusTable, space: s.spaceMonitor, damage: s.damageChecker,
+		ingester: s.ingester, ownCopyTrigger: newTrigger(),
+	}
+	s.recoverer = &recoverer{
+		environment: shared, inventory: s.inventoryKeeper, links: s.linkGuard, losses: s.lossTracker, stateFile: s.stateFile,
+		surplus: s.surplusTable, space: s.spaceMonitor, drain: s.drainer, damage: s.damageChecker,
+	}
 }
 
 // Run does the background work until ctx ends, and then saves the state. Disk errors are logged
@@ -194,17 +178,17 @@ func New(config Config) (*Service, error) {
 func (s *Service) Run(ctx context.Context) error {
 	policy := s.config.Policy
 	var group sync.WaitGroup
-	group.Go(func() { s.inventory.runFollower(ctx) })
+	group.Go(func() { s.runFollower(ctx) })
 	group.Go(func() { s.runScrubber(ctx) })
 	group.Go(func() { s.runAdopter(ctx) })
 	group.Go(func() { s.runCollector(ctx) })
-	group.Go(func() { s.collector.runUncommittedPurges(ctx) })
+	group.Go(func() { s.runUncommittedPurges(ctx) })
 	group.Go(func() { s.runOnTrigger(ctx, s.damageTrigger, 0, "check reported damage", s.checkSuspects) })
 	group.Go(func() {
 		s.runOnTrigger(ctx, s.claimScanTrigger, policy.AttestationMinInterval, "look for lost files", s.scanClaimedObjects)
 	})
 	group.Go(func() {
-		s.runOnTrigger(ctx, s.inventory.saveTrigger, policy.AttestationMinInterval, "save storage state", func(context.Context) error { return s.saveState() })
+		s.runOnTrigger(ctx, s.saveTrigger, policy.AttestationMinInterval, "save storage state", func(context.Context) error { return s.saveState() })
 	})
 	group.Go(func() { s.runOnTrigger(ctx, s.evictTrigger, 0, "evict surplus copies", s.evictInBackground) })
 	group.Go(func() { s.runOnTrigger(ctx, s.ownCopyTrigger, 0, "copy adopted files", s.replaceLinks) })
@@ -236,17 +220,27 @@ func (s *Service) runOnTrigger(ctx context.Context, t trigger, pause time.Durati
 	}
 }
 
-// acquireSlot takes a slot of a semaphore. The caller releases it by receiving.
-func acquireSlot(ctx context.Context, slots chan struct{}) error {
-	select {
-	case slots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+// runCollector deletes orphans and purged objects, and watches the free space.
+func (s *Service) runCollector(ctx context.Context) {
+	s.store.SetOrphanRetention(s.getRetention)
+	defer s.suspended.close()
+	ready := s.config.Ready
+	for {
+		s.logFailure("measure free space", s.store.RefreshSpace())
+		s.logFailure("end decided pins", s.endDecidedPins())
+		s.logFailure("delete orphans", s.deleteOrphans())
+		s.suspended.abortIf(s.isAbandoned)
+		s.collectPurges(ctx)
+		s.logFailure("list quarantined objects", s.findQuarantined(s.IsFull() || s.IsDraining()))
+		s.checkAccess()
+		s.store.ShrinkCache()
+		s.updateFull()
+		select {
+		case <-ctx.Done():
+			return
+		case <-ready: // The passes so far have skipped the purges.
+			ready = nil
+		case <-time.After(s.config.Policy.AttestationInterval):
+		}
 	}
-}
-
-// withLock runs access with the mutex held.
-func (s *Service) withLock(access func()) {
-	s.inventory.update(func(*claims) { access() })
 }

@@ -3,6 +3,7 @@ package holdings
 import (
 	"errors"
 	"math"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,56 +26,65 @@ type allocationFailure struct {
 	expiry    time.Time
 }
 
+// spaceMonitor decides whether the server is full, and which objects fit.
+type spaceMonitor struct {
+	*environment
+	inventory *inventoryKeeper
+	suspended *suspendedObjects
+	surplus   *surplusTable
+
+	isFull atomic.Bool
+
+	// inventory.mutex guards the fields below.
+	allocationFailure allocationFailure
+	// accessErr is the result of GetAccessError.
+	accessErr error
+	// requiredShards is the argument of SetRequiredShards.
+	requiredShards attestation.ShardSet
+}
+
 // Usage returns the space in use and available. It does no I/O.
-func (s *Service) Usage() objectstore.Usage { return s.store.Usage() }
+func (m *spaceMonitor) Usage() objectstore.Usage { return m.store.Usage() }
 
 // IsFull reports whether the server should get no further shards or objects. A full server
 // serves, answers audits and keeps its claims.
-func (s *Service) IsFull() bool { return s.isFull.Load() }
+func (m *spaceMonitor) IsFull() bool { return m.isFull.Load() }
 
 // GetAccessError returns why the server could not write to its directories at the collector's last pass. It is full meanwhile.
-func (s *Service) GetAccessError() (err error) {
-	s.withLock(func() { err = s.accessErr })
+func (m *spaceMonitor) GetAccessError() (err error) {
+	m.inventory.update(func(*claims) { err = m.accessErr })
 	return err
 }
 
-func (s *Service) checkAccess() {
-	err := s.store.CheckAccess()
-	s.logFailure("check write access", err)
-	s.withLock(func() { s.accessErr = err })
+func (m *spaceMonitor) checkAccess() {
+	err := m.store.CheckAccess()
+	m.logFailure("check write access", err)
+	m.inventory.update(func(*claims) { m.accessErr = err })
 }
 
 // SpareBytes returns the total space that the cache of [Service.SetCache] may occupy now. It does no I/O.
-func (s *Service) SpareBytes() int64 { return s.store.Usage().AvailableBytes }
+func (m *spaceMonitor) SpareBytes() int64 { return m.store.Usage().AvailableBytes }
 
 // HasSpareInodes reports whether the cache may create another file.
-func (s *Service) HasSpareInodes() bool { return s.store.HasSpareInodes() }
+func (m *spaceMonitor) HasSpareInodes() bool { return m.store.HasSpareInodes() }
 
 // GetRepairBytes returns the space that a write can get at once: what is available, and that of interrupted uploads. It does no I/O.
-func (s *Service) GetRepairBytes() int64 {
-	return s.store.Usage().AvailableBytes + s.suspended.reservedBytes.Load()
-}
-
-// reclaimSpace frees requiredBytes for a write, if it can: first from surplus copies, and then from interrupted uploads.
-func (s *Service) reclaimSpace(requiredBytes int64) {
-	s.logFailure("evict surplus copies", s.evictSurplus(requiredBytes))
-	if s.GetRepairBytes() >= requiredBytes {
-		s.suspended.abortIf(func(content.Object, *incomingObject) bool { return s.store.Usage().AvailableBytes < requiredBytes })
-	}
+func (m *spaceMonitor) GetRepairBytes() int64 {
+	return m.store.Usage().AvailableBytes + m.suspended.reservedBytes.Load()
 }
 
 // SetCache registers a cache on the same volume, which is shrunk before an upload or a repair needs its space.
-func (s *Service) SetCache(cache objectstore.Cache) { s.store.SetCache(cache) }
+func (m *spaceMonitor) SetCache(cache objectstore.Cache) { m.store.SetCache(cache) }
 
 // recordAllocationFailure takes the error of a write of byteCount that found no space.
-func (s *Service) recordAllocationFailure(byteCount int64, cause error) {
+func (m *spaceMonitor) recordAllocationFailure(byteCount int64, cause error) {
 	_, isFromFileSystem := errors.AsType[syscall.Errno](cause)
-	if isFromFileSystem && s.store.RefreshSpace() == nil && s.store.Usage().AvailableBytes >= byteCount {
-		s.withLock(func() {
-			s.allocationFailure = allocationFailure{byteCount, time.Now().Add(2 * s.config.Policy.PassLifetime)}
+	if isFromFileSystem && m.store.RefreshSpace() == nil && m.store.Usage().AvailableBytes >= byteCount {
+		m.inventory.update(func(*claims) {
+			m.allocationFailure = allocationFailure{byteCount, time.Now().Add(2 * m.config.Policy.PassLifetime)}
 		})
 	}
-	s.updateFull()
+	m.updateFull()
 }
 
 // getMaxWriteBytes returns the size of the largest write that the file system may accept.
@@ -86,23 +96,23 @@ func (f allocationFailure) getMaxWriteBytes() int64 {
 }
 
 // SetRequiredShards names the shards whose new objects the server fetches even while it is full.
-func (s *Service) SetRequiredShards(shards attestation.ShardSet) {
-	s.withLock(func() { s.requiredShards = shards })
+func (m *spaceMonitor) SetRequiredShards(shards attestation.ShardSet) {
+	m.inventory.update(func(*claims) { m.requiredShards = shards })
 }
 
 // isOversized reports whether the server fetches further objects of the shard, but lacks the space for this one.
-func (s *Service) isOversized(object content.Object) bool {
+func (m *spaceMonitor) isOversized(object content.Object) bool {
 	var maxWriteBytes int64
 	var isRequired bool
-	s.withLock(func() {
-		maxWriteBytes, isRequired = s.allocationFailure.getMaxWriteBytes(), s.requiredShards.Contains(s.getShard(object.ID))
+	m.inventory.update(func(*claims) {
+		maxWriteBytes, isRequired = m.allocationFailure.getMaxWriteBytes(), m.requiredShards.Contains(m.getShard(object.ID))
 	})
-	if s.IsFull() && !isRequired {
+	if m.IsFull() && !isRequired {
 		return false
 	}
 	byteCount := objectstore.Footprint(object.Size)
-	deficitBytes := byteCount - s.GetRepairBytes()
-	return byteCount > maxWriteBytes || (deficitBytes > 0 && deficitBytes > s.estimateEvictableBytes()+s.store.MeasureQuarantined(object))
+	deficitBytes := byteCount - m.GetRepairBytes()
+	return byteCount > maxWriteBytes || (deficitBytes > 0 && deficitBytes > m.surplus.estimateEvictableBytes()+m.store.MeasureQuarantined(object))
 }
 
 // computeMargin returns the available space below which a server becomes full.
@@ -111,18 +121,24 @@ func computeMargin(usage objectstore.Usage) int64 {
 }
 
 // updateFull recomputes [Service.IsFull], and announces every change so far.
-func (s *Service) updateFull() {
-	s.withLock(func() {
-		usage := s.store.Usage()
+func (m *spaceMonitor) updateFull() {
+	m.inventory.update(func(c *claims) {
+		usage := m.store.Usage()
 		requiredBytes := computeMargin(usage)
-		if s.isFull.Load() {
+		if m.isFull.Load() {
 			requiredBytes *= 2
 		}
-		isFull := s.accessErr != nil || min(s.GetRepairBytes(), s.allocationFailure.getMaxWriteBytes()) < requiredBytes
-		if s.isFull.Swap(isFull) != isFull {
-			s.inventory.claims.isChanged = true
-			s.logger.Warn("storage state changed", "full", isFull, "used_bytes", usage.UsedBytes, "available_bytes", usage.AvailableBytes)
+		isFull := m.accessErr != nil || min(m.GetRepairBytes(), m.allocationFailure.getMaxWriteBytes()) < requiredBytes
+		if m.isFull.Swap(isFull) != isFull {
+			c.isChanged = true
+			m.logger.Warn("storage state changed", "full", isFull, "used_bytes", usage.UsedBytes, "available_bytes", usage.AvailableBytes)
 		}
 	})
-	s.inventory.announce()
+	m.inventory.announce()
+}
+
+// HeadroomBytes returns the space that optional copies should leave to uploads and required copies.
+func (m *spaceMonitor) HeadroomBytes() int64 {
+	usage := m.store.Usage()
+	return min((usage.UsedBytes+usage.AvailableBytes)/spareDivisor, maxHeadroomBytes)
 }

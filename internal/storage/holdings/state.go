@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -43,46 +44,60 @@ type savedState struct {
 	Gaps       []attestation.GapRun `cbor:"11,keyasint,omitempty"`
 }
 
+// stateFile saves the claims, the space counters and its own fields, and loads them at a start.
+type stateFile struct {
+	*environment
+	inventory *inventoryKeeper
+	links     *linkGuard
+	losses    *lossTracker
+
+	// saveMutex serializes the writes.
+	saveMutex sync.Mutex
+
+	// inventory.mutex guards the fields below, which are saved together with the claims.
+	scrubPosition scrubPosition
+	isDraining    bool
+	needsRecount  bool
+	needsRecovery bool // It lasts from a start without saved counters until checkAtStart has finished.
+}
+
 // loadState starts without claims if the file is absent or damaged: scans then restore them.
-func (s *Service) loadState() error {
-	s.needsRecount, s.needsRecovery = true, true
+func (f *stateFile) loadState() (isIntact bool, _ error) {
+	f.needsRecount, f.needsRecovery = true, true
 	// A random first scrub keeps servers that start together from reading their disks together.
-	s.scrubPosition.StartUnix = time.Now().Add(rand.N(s.getScrubInterval())).Unix()
-	data, err := s.store.LoadRecord(stateName)
+	f.scrubPosition.StartUnix = time.Now().Add(rand.N(f.getScrubInterval())).Unix()
+	data, err := f.store.LoadRecord(stateName)
 	if objectstore.IsLost(err) {
 		if !errors.Is(err, objectstore.ErrNotFound) {
-			s.logger.Warn("storage state is damaged and will be rebuilt", "error", err)
+			f.logger.Warn("storage state is damaged and will be rebuilt", "error", err)
 		}
-		return s.loadDrainRecord(false)
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	state, err := signing.Decode[savedState](data)
 	if err != nil || state.Version != stateVersion {
-		return fmt.Errorf("load %s: format is not version %d; a newer release may have written it", stateName, stateVersion)
+		return false, fmt.Errorf("load %s: format is not version %d; a newer release may have written it", stateName, stateVersion)
 	}
-	if state.ArchiveID != s.config.ArchiveID || len(state.Shards) != len(s.inventory.claims.shards) {
-		return fmt.Errorf("data directory %s belongs to archive=%s, not archive=%s", s.config.DataDirectory, state.ArchiveID, s.config.ArchiveID)
+	if state.ArchiveID != f.config.ArchiveID || len(state.Shards) != len(f.inventory.claims.shards) {
+		return false, fmt.Errorf("data directory %s belongs to archive=%s, not archive=%s", f.config.DataDirectory, state.ArchiveID, f.config.ArchiveID)
 	}
-	state.restoreClaims(s.inventory.claims, s.mayHaveLinks())
+	state.restoreClaims(f.inventory.claims, f.links.mayHaveLinks())
 	// A ledger that is behind the state may continue with another history, and then passes its epoch unnoticed.
 	// So does one of a later generation, which lacks the retirements of the lost history.
-	ledgerEpoch := s.getLedgerEpoch()
+	ledgerEpoch := f.getLedgerEpoch()
 	if state.Epoch > ledgerEpoch || membership.GetGeneration(state.Epoch) != membership.GetGeneration(ledgerEpoch) || state.Fingerprint == (signing.Hash{}) {
-		s.inventory.claims.isUnconfirmed, s.inventory.claims.isUnsaved = true, true
+		f.inventory.claims.isUnconfirmed, f.inventory.claims.isUnsaved = true, true
 	}
-	s.scrubPosition, s.isDraining, s.needsRecount = state.Scrub, state.IsDraining, state.Counters == nil
-	s.needsRecovery = s.needsRecount
-	if err := s.loadDrainRecord(true); err != nil {
-		return err
-	}
-	if state.Fingerprint != s.store.Fingerprint() {
-		s.claimScanRequestCount++
+	f.scrubPosition, f.isDraining, f.needsRecount = state.Scrub, state.IsDraining, state.Counters == nil
+	f.needsRecovery = f.needsRecount
+	if state.Fingerprint != f.store.Fingerprint() {
+		f.losses.claimScanRequestCount++
 	}
 	if state.Counters == nil {
-		return nil
+		return true, nil
 	}
-	return s.store.RestoreCounters(*state.Counters)
+	return true, f.store.RestoreCounters(*state.Counters)
 }
 
 func (state *savedState) captureClaims(c *claims) {
@@ -130,35 +145,35 @@ func (state *savedState) restoreClaims(c *claims, mayHaveLinks bool) {
 }
 
 // saveState makes the current state durable, if it changed.
-func (s *Service) saveState() error {
-	s.saveMutex.Lock()
-	defer s.saveMutex.Unlock()
+func (f *stateFile) saveState() error {
+	f.saveMutex.Lock()
+	defer f.saveMutex.Unlock()
 	var isUnsaved bool
-	s.withLock(func() { isUnsaved = s.inventory.claims.isUnsaved })
+	f.inventory.update(func(c *claims) { isUnsaved = c.isUnsaved })
 	if !isUnsaved {
 		return nil
 	}
-	fingerprint := s.store.Fingerprint()
+	fingerprint := f.store.Fingerprint()
 	var state *savedState
-	s.withLock(func() { state, s.inventory.claims.isUnsaved = s.captureState(fingerprint), false })
-	err := s.store.SaveRecord(stateName, signing.Encode(state))
+	f.inventory.update(func(c *claims) { state, c.isUnsaved = f.captureState(fingerprint), false })
+	err := f.store.SaveRecord(stateName, signing.Encode(state))
 	if err != nil {
-		s.withLock(func() { s.inventory.claims.isUnsaved = true })
+		f.inventory.update(func(c *claims) { c.isUnsaved = true })
 	}
 	return err
 }
 
-func (s *Service) captureState(fingerprint signing.Hash) *savedState {
-	state := &savedState{Version: stateVersion, ArchiveID: s.config.ArchiveID, Scrub: s.scrubPosition, IsDraining: s.isDraining}
-	state.captureClaims(s.inventory.claims)
-	if s.claimScanRequestCount > 0 {
+func (f *stateFile) captureState(fingerprint signing.Hash) *savedState {
+	state := &savedState{Version: stateVersion, ArchiveID: f.config.ArchiveID, Scrub: f.scrubPosition, IsDraining: f.isDraining}
+	state.captureClaims(f.inventory.claims)
+	if f.losses.claimScanRequestCount > 0 {
 		fingerprint = staleFingerprint
 	}
-	if !s.inventory.claims.isUnconfirmed {
+	if !f.inventory.claims.isUnconfirmed {
 		state.Fingerprint = fingerprint
 	}
-	if !s.needsRecount && !s.needsRecovery {
-		counters := s.store.Counters()
+	if !f.needsRecount && !f.needsRecovery {
+		counters := f.store.Counters()
 		state.Counters = &counters
 	}
 	return state

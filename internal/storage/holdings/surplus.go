@@ -2,13 +2,10 @@ package holdings
 
 import (
 	"cmp"
-	"context"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -35,10 +32,28 @@ type surplusShard struct {
 	wasEvicted bool
 }
 
+// surplusTable retracts unassigned shards, and knows from when their objects may be evicted.
+type surplusTable struct {
+	*environment
+	inventory *inventoryKeeper
+
+	evictTrigger trigger
+	// savedRetractionTimes is the content of surplusRecordName. Only the background eviction uses it.
+	savedRetractionTimes map[uint32]int64
+
+	// inventory.mutex guards the fields below, since each decision about them depends on the claims.
+	retracted   map[uint32]*surplusShard
+	isStillSafe func(content.ID) bool
+	// loadedRetractionTimes holds the entries of surplusRecordName that are not in retracted yet.
+	loadedRetractionTimes map[uint32]int64
+	// uploadTimes holds the time of the last upload to each shard, for Policy.SurplusDelay.
+	uploadTimes map[uint32]time.Time
+}
+
 // SurplusShards returns, in ascending order, the unassigned shards that may have objects here.
-func (s *Service) SurplusShards() (shards []uint32) {
-	s.withLock(func() {
-		shards = s.inventory.claims.listShards(func(shard uint32) bool { return s.inventory.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied })
+func (t *surplusTable) SurplusShards() (shards []uint32) {
+	t.inventory.update(func(c *claims) {
+		shards = c.listShards(func(shard uint32) bool { return c.shards[shard]&(isOccupied|isAssigned) == isOccupied })
 	})
 	return shards
 }
@@ -46,10 +61,10 @@ func (s *Service) SurplusShards() (shards []uint32) {
 // SetReleasableShards names the unassigned shards that have enough other holders, and retracts them. After
 // Policy.RetractionDelay their objects yield to any write that needs the space. Only a live, unpinned
 // object is deleted, and only if isStillSafe, called just before the unlink, is true.
-func (s *Service) SetReleasableShards(releasable attestation.ShardSet, isStillSafe func(content.ID) bool) {
-	s.inventory.update(func(c *claims) {
-		s.isStillSafe = isStillSafe
-		for _, surplus := range s.surplus {
+func (t *surplusTable) SetReleasableShards(releasable attestation.ShardSet, isStillSafe func(content.ID) bool) {
+	t.inventory.update(func(c *claims) {
+		t.isStillSafe = isStillSafe
+		for _, surplus := range t.retracted {
 			surplus.isReleasable = false
 		}
 		now, wasRetracted := time.Now(), c.isRetracted
@@ -58,161 +73,99 @@ func (s *Service) SetReleasableShards(releasable attestation.ShardSet, isStillSa
 				continue
 			}
 			c.retractShard(shard)
-			if s.surplus[shard] == nil {
-				s.surplus[shard] = &surplusShard{retractedAt: s.takeRetractionTimeLocked(shard, now), evictableAt: now.Add(s.config.Policy.RetractionDelay)}
+			if t.retracted[shard] == nil {
+				t.retracted[shard] = &surplusShard{retractedAt: t.takeRetractionTimeLocked(shard, now), evictableAt: now.Add(t.config.Policy.RetractionDelay)}
 			}
-			s.surplus[shard].isReleasable = true
+			t.retracted[shard].isReleasable = true
 		}
 		c.isRetracted = wasRetracted // Not urgent: the bytes outlast the next attestations.
 	})
-	s.inventory.announce()
-	s.evictTrigger.fire()
-}
-
-// HeadroomBytes returns the space that optional copies should leave to uploads and required copies.
-func (s *Service) HeadroomBytes() int64 {
-	usage := s.store.Usage()
-	return min((usage.UsedBytes+usage.AvailableBytes)/spareDivisor, maxHeadroomBytes)
+	t.inventory.announce()
+	t.evictTrigger.fire()
 }
 
 // recordUpload keeps the shard of id from eviction while auditors may still challenge a receipt for it.
-func (s *Service) recordUpload(id content.ID) {
-	s.withLock(func() { s.uploadTimes[s.getShard(id)] = time.Now() })
+func (t *surplusTable) recordUpload(id content.ID) {
+	t.inventory.update(func(*claims) { t.uploadTimes[t.getShard(id)] = time.Now() })
 }
 
 // listEvictableShards returns the shards that may be evicted now and that isSelected accepts, oldest first.
-func (s *Service) listEvictableShards(isSelected func(*surplusShard) bool) (shards []uint32) {
-	s.inventory.mutex.Lock()
-	defer s.inventory.mutex.Unlock()
+func (t *surplusTable) listEvictableShards(isSelected func(*surplusShard) bool) (shards []uint32) {
+	t.inventory.mutex.Lock()
+	defer t.inventory.mutex.Unlock()
 	now := time.Now()
-	maps.DeleteFunc(s.uploadTimes, func(_ uint32, uploadedAt time.Time) bool { return now.Sub(uploadedAt) > s.config.Policy.SurplusDelay })
-	for shard, surplus := range s.surplus {
-		_, hasRecentUpload := s.uploadTimes[shard]
+	maps.DeleteFunc(t.uploadTimes, func(_ uint32, uploadedAt time.Time) bool { return now.Sub(uploadedAt) > t.config.Policy.SurplusDelay })
+	for shard, surplus := range t.retracted {
+		_, hasRecentUpload := t.uploadTimes[shard]
 		if surplus.isReleasable && !now.Before(surplus.evictableAt) && !hasRecentUpload && isSelected(surplus) {
 			shards = append(shards, shard)
 		}
 	}
 	slices.SortFunc(shards, func(a, b uint32) int {
-		return cmp.Or(s.surplus[a].retractedAt.Compare(s.surplus[b].retractedAt), cmp.Compare(a, b))
+		return cmp.Or(t.retracted[a].retractedAt.Compare(t.retracted[b].retractedAt), cmp.Compare(a, b))
 	})
 	return shards
 }
 
 // estimateEvictableBytes takes each shard for complete until an eviction has shown otherwise.
-func (s *Service) estimateEvictableBytes() (byteCount int64) {
-	for _, shard := range s.listEvictableShards(func(surplus *surplusShard) bool { return !surplus.wasEvicted }) {
-		byteCount += s.config.Ledger.ShardSummary(shard).ByteCount
+func (t *surplusTable) estimateEvictableBytes() (byteCount int64) {
+	for _, shard := range t.listEvictableShards(func(surplus *surplusShard) bool { return !surplus.wasEvicted }) {
+		byteCount += t.config.Ledger.ShardSummary(shard).ByteCount
 	}
 	return byteCount
 }
 
-// evictInBackground deletes the expired surplus copies, and others until the spare share is available.
-func (s *Service) evictInBackground(context.Context) error {
-	defer func() { s.logFailure("save the times of surplus copies", s.saveRetractionTimes()) }()
-	isExpired := func(surplus *surplusShard) bool {
-		return time.Since(surplus.retractedAt)/surplusLifetimeFactor > s.config.Policy.SurplusDelay // The product may overflow.
-	}
-	if err := s.evictSelected(math.MaxInt64, isExpired); err != nil {
-		return err
-	}
-	return s.restoreSpareSpace()
-}
-
-// restoreSpareSpace evicts before it recomputes [Service.IsFull], so evictable copies never make the server full.
-func (s *Service) restoreSpareSpace() error {
-	defer s.updateFull()
-	usage := s.store.Usage()
-	spareBytes := (usage.UsedBytes + usage.AvailableBytes) / spareDivisor
-	if usage.AvailableBytes >= spareBytes {
-		return nil
-	}
-	return s.evictSurplus(spareBytes)
-}
-
-// evictSurplus deletes surplus shards until requiredBytes are available, or none is left.
-func (s *Service) evictSurplus(requiredBytes int64) error {
-	return s.evictSelected(requiredBytes, func(*surplusShard) bool { return true })
-}
-
-func (s *Service) evictSelected(requiredBytes int64, isSelected func(*surplusShard) bool) error {
-	s.evictMutex.Lock()
-	defer s.evictMutex.Unlock()
-	for shards := s.listEvictableShards(isSelected); len(shards) > 0; {
-		deficitBytes := requiredBytes - s.store.Usage().AvailableBytes
-		if deficitBytes <= 0 {
-			return nil
-		}
-		var ids []content.ID
-		shardCount := 0
-		for ; shardCount < len(shards) && deficitBytes > 0 && len(ids) < maxEvictionBatchCount; shardCount++ {
-			err := s.visitLive(shards[shardCount], func(record ledger.ObjectRecord, isPresent bool) {
-				if isPresent || s.store.MeasureQuarantined(record.Object) > 0 {
-					ids = append(ids, record.Object.ID)
-					deficitBytes -= record.Object.Size
-				}
-			})
-			if err != nil {
-				return err
-			}
-		}
-		if err := s.deleteSurplus(shards[:shardCount], ids); err != nil {
-			return err
-		}
-		shards = shards[shardCount:]
-	}
-	return nil
-}
-
-// deleteSurplus takes the stored objects of shards in ids.
-func (s *Service) deleteSurplus(shards []uint32, ids []content.ID) error {
-	removed, err := s.removeSurplus(ids, s.mayEvict)
-	remainingCounts := map[uint32]int{}
-	for _, id := range ids {
-		remainingCounts[s.getShard(id)]++
-	}
-	for _, id := range removed {
-		remainingCounts[s.getShard(id)]--
-	}
-	s.withLock(func() {
-		for _, shard := range shards {
-			switch surplus := s.surplus[shard]; {
-			case surplus == nil:
-			case err == nil && remainingCounts[shard] == 0:
-				s.forgetShardLocked(shard)
-			default:
-				surplus.wasEvicted = true
-				surplus.evictableAt = time.Now().Add(s.config.Policy.RetractionDelay)
-			}
-		}
-	})
-	return err
-}
-
-// removeSurplus deletes the unpinned objects among ids, of retracted shards, for which mayRemove is true.
-func (s *Service) removeSurplus(ids []content.ID, mayRemove func(content.ID) bool) (removed []content.ID, err error) {
-	// The retraction is durable before the first unlink, so a restart does not claim the shard.
-	if err := s.saveState(); err != nil {
-		return nil, err
-	}
-	removed, err = s.store.Remove(ids, s.getLedgerEpoch(), func(id content.ID) (bool, error) { return mayRemove(id), nil })
-	s.metrics.evictedObjects.Add(float64(len(removed)))
-	return removed, s.afterRemoval(removed, err)
-}
-
 // forgetShardLocked records that a retracted shard has no live object here.
-func (s *Service) forgetShardLocked(shard uint32) {
-	delete(s.surplus, shard)
-	delete(s.loadedRetractionTimes, shard)
-	s.inventory.claims.shards[shard] &^= isOccupied
+func (t *surplusTable) forgetShardLocked(shard uint32) {
+	delete(t.retracted, shard)
+	delete(t.loadedRetractionTimes, shard)
+	t.inventory.claims.shards[shard] &^= isOccupied
 }
 
-// mayEvict is the last check before an unlink. The shard may have been assigned since it was listed.
-func (s *Service) mayEvict(id content.ID) bool {
-	var isStillSafe func(content.ID) bool
-	s.withLock(func() {
-		if surplus := s.surplus[s.getShard(id)]; surplus != nil && !time.Now().Before(surplus.evictableAt) {
-			isStillSafe = s.isStillSafe
+// SetAssignedShards names the shards to hold. Each is claimed as soon as it is complete. A shard
+// that is no longer assigned stays claimed, and keeps needing its new objects, until
+// [Service.SetReleasableShards] names it: it may be the only complete copy.
+func (t *surplusTable) SetAssignedShards(assigned attestation.ShardSet) {
+	t.inventory.update(func(c *claims) {
+		for shard := range uint32(len(c.shards)) {
+			c.assign(shard, assigned.Contains(shard))
+		}
+		maps.DeleteFunc(t.loadedRetractionTimes, func(shard uint32, _ int64) bool { return assigned.Contains(shard) })
+		for shard := range t.retracted {
+			if c.has(shard, isAssigned) {
+				delete(t.retracted, shard)
+			}
 		}
 	})
-	return isStillSafe != nil && !s.store.IsAdopted(id) && isStillSafe(id)
+	t.inventory.scanTrigger.fire()
+}
+
+// RetractSurplus stops claiming an unassigned shard, ahead of [Service.DeleteRetracted]. It refuses
+// one that had a recent upload, or that may have links, which take no space.
+func (t *surplusTable) RetractSurplus(shard uint32) (isRetracted bool) {
+	t.inventory.update(func(c *claims) {
+		isRetracted = t.isDisplaceableLocked(shard) && !c.has(shard, hasLinks)
+		if isRetracted {
+			c.retractShard(shard)
+		}
+	})
+	t.inventory.announce()
+	return isRetracted
+}
+
+// IsRetractable reports whether [Service.RetractSurplus] accepts shard once it is unassigned.
+func (t *surplusTable) IsRetractable(shard uint32) (isRetractable bool) {
+	t.inventory.update(func(c *claims) {
+		isRetractable = c.shards[shard]&(isOccupied|hasLinks) == isOccupied && !t.hasRecentUploadLocked(shard)
+	})
+	return isRetractable
+}
+
+func (t *surplusTable) isDisplaceableLocked(shard uint32) bool {
+	return t.inventory.claims.shards[shard]&(isOccupied|isAssigned) == isOccupied && !t.hasRecentUploadLocked(shard)
+}
+
+func (t *surplusTable) hasRecentUploadLocked(shard uint32) bool {
+	uploadedAt, hasUpload := t.uploadTimes[shard]
+	return hasUpload && time.Since(uploadedAt) <= t.config.Policy.SurplusDelay
 }

@@ -11,17 +11,17 @@ import (
 const surplusRecordName = "surplus.state"
 
 // loadRetractionTimes ignores an unreadable record, which only delays deletions.
-func (s *Service) loadRetractionTimes() {
-	if data, err := s.store.LoadRecord(surplusRecordName); err == nil {
-		s.savedRetractionTimes, _ = signing.Decode[map[uint32]int64](data)
-		s.loadedRetractionTimes = maps.Clone(s.savedRetractionTimes)
+func (t *surplusTable) loadRetractionTimes() {
+	if data, err := t.store.LoadRecord(surplusRecordName); err == nil {
+		t.savedRetractionTimes, _ = signing.Decode[map[uint32]int64](data)
+		t.loadedRetractionTimes = maps.Clone(t.savedRetractionTimes)
 	}
 }
 
 // takeRetractionTimeLocked returns when an earlier process retracted shard, or else now.
-func (s *Service) takeRetractionTimeLocked(shard uint32, now time.Time) time.Time {
-	unixMilli, found := s.loadedRetractionTimes[shard]
-	delete(s.loadedRetractionTimes, shard)
+func (t *surplusTable) takeRetractionTimeLocked(shard uint32, now time.Time) time.Time {
+	unixMilli, found := t.loadedRetractionTimes[shard]
+	delete(t.loadedRetractionTimes, shard)
 	if !found || unixMilli > now.UnixMilli() {
 		return now
 	}
@@ -29,20 +29,20 @@ func (s *Service) takeRetractionTimeLocked(shard uint32, now time.Time) time.Tim
 }
 
 // saveRetractionTimes writes the record if it changed. Only the background eviction calls it.
-func (s *Service) saveRetractionTimes() error {
+func (t *surplusTable) saveRetractionTimes() error {
 	times := map[uint32]int64{}
-	s.withLock(func() {
-		maps.Copy(times, s.loadedRetractionTimes)
-		for shard, surplus := range s.surplus {
+	t.inventory.update(func(*claims) {
+		maps.Copy(times, t.loadedRetractionTimes)
+		for shard, surplus := range t.retracted {
 			times[shard] = surplus.retractedAt.UnixMilli()
 		}
 	})
-	if maps.Equal(times, s.savedRetractionTimes) {
+	if maps.Equal(times, t.savedRetractionTimes) {
 		return nil
 	}
-	err := s.store.SaveRecord(surplusRecordName, signing.Encode(times))
+	err := t.store.SaveRecord(surplusRecordName, signing.Encode(times))
 	if err == nil {
-		s.savedRetractionTimes = times
+		t.savedRetractionTimes = times
 	}
 	return err
 }

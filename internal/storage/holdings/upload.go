@@ -22,21 +22,21 @@ type Upload struct {
 }
 
 // CheckUploadSpace returns an error if there is no space for a further upload or its pin. It does no I/O.
-func (s *Service) CheckUploadSpace() error {
-	if s.GetRepairBytes() == 0 {
+func (g *ingester) CheckUploadSpace() error {
+	if g.space.GetRepairBytes() == 0 {
 		return fmt.Errorf("%w: availableBytes=0", objectstore.ErrFull)
 	}
-	if s.store.PinCount() >= maxPinCount {
+	if g.store.PinCount() >= maxPinCount {
 		return fmt.Errorf("server has %d unexpired receipts, the limit; publish in larger batches", maxPinCount)
 	}
 	return nil
 }
 
 // CheckOwnCopy hashes the stored copy of object, which is no adopted file. It records a damaged one, so that repair begins.
-func (s *Service) CheckOwnCopy(object content.Object) (isIntact bool, _ error) {
-	err := s.store.NewBatch().AddStored(object) // A batch without a new file needs no commit.
+func (g *ingester) CheckOwnCopy(object content.Object) (isIntact bool, _ error) {
+	err := g.store.NewBatch().AddStored(object) // A batch without a new file needs no commit.
 	if errors.Is(err, objectstore.ErrDamaged) {
-		s.logFailure("record a lost object", s.recordLoss(object.ID, err))
+		g.logFailure("record a lost object", g.losses.recordLoss(object.ID, err))
 	}
 	if objectstore.IsLost(err) {
 		return false, nil
@@ -44,14 +44,9 @@ func (s *Service) CheckOwnCopy(object content.Object) (isIntact bool, _ error) {
 	return err == nil, err
 }
 
-// FindPurged returns the indexes of the objects for which a purge is in effect.
-func (s *Service) FindPurged(objects []content.Object) ([]uint32, error) {
-	return s.collector.findPurged(objects)
-}
-
 // BeginUpload pins the objects of offer. The caller calls [Upload.Commit], also after an error, and then [Upload.Close].
-func (s *Service) BeginUpload(offer protocol.UploadOffer) *Upload {
-	return &Upload{writer: s.newWriter(s.pins.pinOffer(offer)), objects: offer.Objects, isAdded: map[content.Object]bool{}}
+func (g *ingester) BeginUpload(offer protocol.UploadOffer) *Upload {
+	return &Upload{writer: g.newWriter(g.pins.pinOffer(offer)), objects: offer.Objects, isAdded: map[content.Object]bool{}}
 }
 
 // Receive reads the bytes of object from offset on. It skips those of a stored object, which needs no space or sync.
@@ -76,10 +71,10 @@ func (u *Upload) AddStored(object content.Object) (isStored bool, err error) {
 	if u.isAdded[object] {
 		return true, nil
 	}
-	u.service.recordUpload(object.ID)
+	u.ingester.surplus.recordUpload(object.ID)
 	err = u.batch.AddStored(object)
 	if errors.Is(err, objectstore.ErrDamaged) {
-		return false, u.service.recordLoss(object.ID, err)
+		return false, u.ingester.losses.recordLoss(object.ID, err)
 	}
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return false, nil
@@ -91,10 +86,10 @@ func (u *Upload) AddStored(object content.Object) (isStored bool, err error) {
 // for objects that this process has checked and synced.
 func (u *Upload) Renew() bool {
 	for _, object := range u.objects {
-		if isPresent, _ := u.service.store.Has(object); !isPresent || u.service.store.IsAdopted(object.ID) { // The full check reports an error.
+		if isPresent, _ := u.ingester.store.Has(object); !isPresent || u.ingester.store.IsAdopted(object.ID) { // The full check reports an error.
 			return false
 		}
-		u.service.recordUpload(object.ID)
+		u.ingester.surplus.recordUpload(object.ID)
 	}
 	return true
 }
@@ -104,11 +99,11 @@ func (u *Upload) Commit() error { return u.commit() }
 
 // FindOffsets returns, by index, the offsets at which interrupted writes of the missing objects continue.
 func (u *Upload) FindOffsets(missing []uint32) map[uint32]int64 {
-	return u.service.suspended.findOffsets(u.objects, missing)
+	return u.ingester.suspended.findOffsets(u.objects, missing)
 }
 
 // DiscardParts frees the space of all interrupted writes, also those of other uploads.
-func (u *Upload) DiscardParts() { u.service.suspended.abortAll() }
+func (u *Upload) DiscardParts() { u.ingester.suspended.abortAll() }
 
 // Close ends the upload. Its pin stays.
 func (u *Upload) Close() { u.pin.Close() }
