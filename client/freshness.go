@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"sync"
 	"time"
@@ -75,20 +76,22 @@ func (k *freshnessKeeper) prepareQuery(query protocol.Query) *pendingQuery {
 	return pending
 }
 
-// createNonce returns the nonce of a query that asks for a certificate. It is zero while the clock accepts certificates.
-func (k *freshnessKeeper) createNonce() (nonce Hash) {
-	k.useState(func(state *renewal.State) {
-		if state.NeedsNonce(time.Now()) {
-			nonce = freshness.NewNonce()
-		}
-	})
-	return nonce
+// createNonces returns the nonces of a query that asks for a certificate. The first is zero while the clock
+// accepts certificates, and otherwise the second.
+func (k *freshnessKeeper) createNonces() (nonce Hash, fallbackNonce protocol.Nonce) {
+	var needsNonce bool
+	k.useState(func(state *renewal.State) { needsNonce = state.NeedsNonce(time.Now()) })
+	if needsNonce {
+		return freshness.NewNonce(), fallbackNonce
+	}
+	_, _ = rand.Read(fallbackNonce[:]) // It never fails.
+	return nonce, fallbackNonce
 }
 
-// acceptCertificate returns nil if proof covers the answer to a query with nonce that was sent at sentAt.
+// acceptCertificate returns nil if proof covers the answer to query, which was sent at sentAt.
 // The checkpoint must have reached the epoch of proof.
-func (k *freshnessKeeper) acceptCertificate(proof *freshness.Certificate, nonce Hash, sentAt time.Time) error {
-	now := time.Now()
+func (k *freshnessKeeper) acceptCertificate(proof *freshness.Certificate, query protocol.Query, sentAt time.Time) error {
+	now, nonce := time.Now(), query.SelectNonce(proof.ExpiryUnixMilli == 0)
 	validUntil, err := renewal.ComputeValidity(*proof, nonce, sentAt, now)
 	k.useState(func(state *renewal.State) {
 		if err == nil {

@@ -133,11 +133,12 @@ func TestMarkedReaderFindsTheServersThatHaveACertificate(t *testing.T) {
 func TestReaderWithAWrongClockUsesNonces(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{-time.Hour, -4 * time.Second, 10 * time.Second, time.Hour} {
-		mesh := apitest.Start(t, 1)
+		mesh := apitest.Start(t, 4)
 		mesh.VoterClockOffset.Store(int64(offset))
 		mesh.Publish(map[string][]byte{"file": []byte("data")})
 		expiryQueryCount := countQueries(mesh.Servers, func(query protocol.Query) bool { return query.Fresh && query.Nonce == client.Hash{} })
-		reader := openReader(t, mesh, client.Options{})
+		reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
+		reader.DisableReadHedging()
 		checkMarkedRead(t, reader, "file", "data", false)
 		_ = checkReadError(t, reader, "absent", client.ErrNotFound)
 		warmUp(t, mesh, reader, "file")
@@ -150,18 +151,35 @@ func TestReaderWithAWrongClockUsesNonces(t *testing.T) {
 // The reader's clock is an hour behind, and a correct answer has shown that. The replay is an hour old.
 func TestReaderWithAWrongClockRefusesAReplayInPlaceOfItsNonce(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 1)
+	mesh := apitest.Start(t, 4)
 	mesh.VoterClockOffset.Store(int64(time.Hour))
 	mesh.Publish(map[string][]byte{"file": []byte("old")})
 	reader, replaced := openReader(t, mesh, client.Options{}), mesh.Source.Current().Checkpoint()
 	checkMarkedRead(t, reader, "file", "old", false)
 	isolateServers(mesh.Servers...)
 	mesh.Publish(map[string][]byte{"file": []byte("new")})
-	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
+	setFaults(mesh.Servers, rewriteAnswer(func(answer *protocol.Answer) {
 		answer.Freshness = signing.Encode(freshnesstest.CertifyUntil(mesh.Source.Archive, replaced, time.Now().Add(freshness.Lifetime)))
 	}))
 	time.Sleep(freshness.NonceLifetime) // ExpireCertificate would also end the use of nonces.
 	if file, err := reader.Resolve(t.Context(), "file", 0); !errors.Is(err, client.ErrVerification) {
+		t.Errorf("Resolve = %+v, %v; expected ErrVerification", file, err)
+	}
+}
+
+// A voter whose clock was ahead has signed the expiry long ago.
+func TestReaderRefusesTheExpiryOfASoleSigner(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 3)
+	mesh.Publish(map[string][]byte{"file": []byte("old")})
+	checkMarkedRead(t, openReader(t, mesh, client.Options{}), "file", "old", false)
+	replaced := mesh.Source.Current().Checkpoint()
+	isolateServers(mesh.Servers...)
+	mesh.Publish(map[string][]byte{"file": []byte("new")})
+	setFaults(mesh.Servers, rewriteAnswer(func(answer *protocol.Answer) {
+		answer.Freshness = signing.Encode(freshnesstest.CertifyUntil(mesh.Source.Archive, replaced, time.Now().Add(freshness.Lifetime)))
+	}))
+	if file, err := openReader(t, mesh, client.Options{}).Resolve(t.Context(), "file", 0); !errors.Is(err, client.ErrVerification) {
 		t.Errorf("Resolve = %+v, %v; expected ErrVerification", file, err)
 	}
 }

@@ -71,7 +71,7 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 	for {
 		query, sentAt := pending.query, time.Now()
 		if query.Fresh {
-			query.Nonce = c.freshness.createNonce()
+			query.Nonce, query.FallbackNonce = c.freshness.createNonces()
 		}
 		encodedQuery := signing.Encode(query)
 		data, relay, err := c.callQuery(ctx, target, encodedQuery, pending)
@@ -96,7 +96,7 @@ func (c *Client) sendQuery(ctx context.Context, target *server, pending *pending
 			result.signer, err = c.verifyStatement(result, *pending.nonce, encodedQuery)
 		}
 		if err == nil && proof != nil {
-			err = c.freshness.acceptCertificate(proof, query.Nonce, sentAt)
+			err = c.freshness.acceptCertificate(proof, query, sentAt)
 		}
 		if errors.Is(err, errCrossedQuery) {
 			pending = pending.rebase(c)

@@ -66,8 +66,8 @@ func (c *collector) collectCertificate(ctx context.Context, request certificateR
 	return nil, fmt.Errorf("too few voters sign a freshness statement for epoch=%d", c.config.Ledger.Current().Header.Epoch)
 }
 
-// collectShares returns verified shares. With enough for a certificate, it waits as long again for a
-// quorum, which also proves the header to a reader.
+// collectShares returns verified shares. If one suffices, it then waits as long again for a quorum, which also
+// proves the header to a reader.
 func (c *collector) collectShares(ctx context.Context, state *ledger.State, statement freshness.Statement, onRefusal func()) (shares []freshness.Share) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

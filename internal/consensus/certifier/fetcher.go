@@ -110,6 +110,10 @@ func (f *fetcher) selectUpstreams(state *ledger.State) (method string, upstreams
 		// Every voter draws the same order.
 		random := rand.New(rand.NewPCG(uint64(f.source.getSlotKey().expiryUnixMilli), 0))
 		random.Shuffle(len(upstreams), func(a, b int) { upstreams[a], upstreams[b] = upstreams[b], upstreams[a] })
+		if freshness.HasSoleSigner(len(upstreams)) && !f.isFailing() { // Its own statement takes no round trip.
+			ownIndex := slices.Index(upstreams, self)
+			upstreams[0], upstreams[ownIndex] = self, upstreams[0]
+		}
 	} else {
 		method = MethodRelay
 		f.sortRelays(state, upstreams)

@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,7 +32,7 @@ const (
 
 // heldProof is a proof with its period of validity on this server.
 type heldProof struct {
-	// Proof is the one to pass on to clients. It has an expiry, which this server's clock may have rejected.
+	// Proof is the one to pass on to clients if it has an expiry, which this server's clock may have rejected.
 	*Proof
 	// epoch is the earliest that is fresh until validUntil.
 	epoch                  uint64
@@ -43,16 +44,26 @@ func (h *heldProof) isValidAt(now time.Time) bool {
 	return now.Before(h.validUntil) && now.Round(0).Before(h.validUntil.Round(0))
 }
 
+// demand is set by each read, and cleared in each slot. started wakes the idle renewal loop.
+type demand struct {
+	isSet   atomic.Bool
+	started chan struct{}
+}
+
+func (d *demand) record() {
+	if !d.isSet.Load() && !d.isSet.Swap(true) {
+		wakeup.Signal(d.started)
+	}
+}
+
 // Holder keeps a valid certificate while the server has readers.
 type Holder struct {
 	config  Config
 	tasks   *taskGroup
 	fetcher *fetcher
 	// renewals has the flight that installs the certificate of a slot.
-	renewals flightCache[slotKey, struct{}]
-	// hasDemand is set by each read, and cleared in each slot. demanded wakes the idle renewal loop.
-	hasDemand   atomic.Bool
-	demanded    chan struct{}
+	renewals    flightCache[slotKey, struct{}]
+	demand      demand
 	sparseReads *rate.Limiter
 
 	// mutex serializes the writers of held, which is in the order of validUntil.
@@ -66,7 +77,7 @@ type Holder struct {
 func newHolder(config Config, tasks *taskGroup, fetcher *fetcher) *Holder {
 	metrics := promauto.With(config.Metrics)
 	h := &Holder{
-		config: config, tasks: tasks, fetcher: fetcher, demanded: make(chan struct{}, 1),
+		config: config, tasks: tasks, fetcher: fetcher, demand: demand{started: make(chan struct{}, 1)},
 		sparseReads: rate.NewLimiter(rate.Every(config.AuditInterval/sparseReadCount), sparseBurstCount),
 		renewalCounts: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "mirrormesh_freshness_renewals_total", Help: "Renewals of the freshness certificate, by outcome: expiry, nonce, instant or failed.",
@@ -84,7 +95,7 @@ func newHolder(config Config, tasks *taskGroup, fetcher *fetcher) *Holder {
 // It costs no peer call. It waits only while a renewal is in progress that has not followed a failure.
 func (h *Holder) FindProof(ctx context.Context) *Proof {
 	startedAt := time.Now()
-	if held := h.finishLookup(ctx, h.demandProof(ctx), startedAt); held != nil {
+	if held := h.finishLookup(ctx, h.demandProof(ctx), startedAt); held != nil && held.ExpiryUnixMilli != 0 {
 		return held.Proof
 	}
 	return nil
@@ -95,7 +106,7 @@ func (h *Holder) FindProof(ctx context.Context) *Proof {
 func (h *Holder) FindFreshEpoch(ctx context.Context) (epoch uint64, ok bool) {
 	startedAt := time.Now()
 	var held *heldProof
-	if h.hasDemand.Load() || h.fetcher.isFailing() || !h.sparseReads.Allow() {
+	if h.demand.isSet.Load() || h.fetcher.isFailing() || !h.sparseReads.Allow() {
 		held = h.demandProof(ctx)
 	} else if held = h.selectProof(startedAt); held == nil && h.config.CheckHalted() == nil {
 		held, startedAt = h.fetchInstantProof(ctx), time.Now()
@@ -128,9 +139,7 @@ func (h *Holder) fetchInstantProof(ctx context.Context) *heldProof {
 
 // demandProof keeps the renewals running, and returns a valid proof or nil.
 func (h *Holder) demandProof(ctx context.Context) *heldProof {
-	if !h.hasDemand.Load() && !h.hasDemand.Swap(true) {
-		wakeup.Signal(h.demanded)
-	}
+	h.demand.record()
 	if held := h.selectProof(time.Now()); held != nil || h.fetcher.isFailing() {
 		return held
 	}
@@ -158,16 +167,15 @@ func (h *Holder) waitForImport(ctx context.Context, epoch uint64, timeout time.D
 
 // ProveNonce returns a certificate that includes nonce, or nil. It waits for the voters unless renewals fail.
 func (h *Holder) ProveNonce(ctx context.Context, nonce signing.Hash) *Proof {
-	// The renewals of FindProof detect the end of a failure.
-	if h.config.CheckHalted() != nil || (h.fetcher.isFailing() && h.FindProof(ctx) == nil) {
-		return nil
+	if h.config.CheckHalted() == nil && (!h.fetcher.isFailing() || h.selectProof(time.Now()) != nil) {
+		if proof, err := h.fetcher.source.nonces.proveNonce(ctx, nonce); err == nil {
+			h.waitForImport(ctx, proof.Header.Epoch, maxReadDelay)
+			return proof
+		}
 	}
-	proof, err := h.fetcher.source.nonces.proveNonce(ctx, nonce)
-	if err != nil {
-		return nil
-	}
-	h.waitForImport(ctx, proof.Header.Epoch, maxReadDelay)
-	return proof
+	h.demand.record() // Renewals detect the end of a failure.
+	h.markedCount.Inc()
+	return nil
 }
 
 // selectProof returns the newest valid proof whose epoch the ledger has, or else the oldest valid one.
@@ -187,11 +195,11 @@ func (h *Holder) selectProof(now time.Time) (selected *heldProof) {
 // renewOnDemand starts a renewal at the start of each slot. It does not wait for the previous one.
 func (h *Holder) renewOnDemand(ctx context.Context) {
 	for idleSlotCount := demandSlotCount; ctx.Err() == nil; idleSlotCount++ {
-		if h.hasDemand.Swap(false) {
+		if h.demand.isSet.Swap(false) {
 			idleSlotCount = 0
 		} else if idleSlotCount >= demandSlotCount {
 			select {
-			case <-h.demanded:
+			case <-h.demand.started:
 			case <-ctx.Done():
 			}
 			continue
@@ -204,26 +212,28 @@ func (h *Holder) renewOnDemand(ctx context.Context) {
 
 func (h *Holder) joinRenewal() *flight[struct{}] {
 	return h.renewals.joinFlight(h.tasks, h.fetcher.source.getSlotKey(), func(ctx context.Context) (struct{}, error) {
-		h.renewalCounts.WithLabelValues(h.reNewProof(ctx)).Inc()
+		h.renewalCounts.WithLabelValues(h.renewProof(ctx)).Inc()
 		return struct{}{}, nil
 	})
 }
 
-// renewProof returns the label of its outcome. If the local clock disagrees with the voters', a nonce replaces it.
-func (h *Holder) reNewProof(ctx context.Context) (outcome string) {
-	proof, err := h.fetcher.source.joinSlot().waitForResult(ctx)
-	if proof == nil {
-		return "failed"
-	}
-	if err == nil && h.addExpiringProof(proof) {
-		return "expiry"
+// renewProof returns the label of its outcome. It uses a nonce if the voters sign no expiry, or the local clock rejects theirs.
+func (h *Holder) renewProof(ctx context.Context) (outcome string) {
+	var expiring *Proof
+	if !h.config.hasSoleSigner() {
+		var err error
+		if expiring, err = h.fetcher.source.joinSlot().waitForResult(ctx); expiring == nil {
+			return "failed"
+		} else if err == nil && h.addExpiringProof(expiring) {
+			return "expiry"
+		}
 	}
 	startedAt := time.Now()
 	ownProof, err := h.fetcher.source.nonces.proveNonce(ctx, freshness.NewNonce())
 	if err != nil {
 		return "failed"
 	}
-	h.addProof(&heldProof{Proof: proof, epoch: ownProof.Header.Epoch, validUntil: startedAt.Add(freshness.NonceLifetime)})
+	h.addProof(&heldProof{Proof: cmp.Or(expiring, ownProof), epoch: ownProof.Header.Epoch, validUntil: startedAt.Add(freshness.NonceLifetime)})
 	return "nonce"
 }
 

@@ -87,6 +87,26 @@ func TestNoReplayIsAcceptedAfterACommandHasReturned(t *testing.T) {
 	})
 }
 
+// One voter's clock is an hour ahead. A lying server collects statements of that time, and replays them an hour later.
+func TestOneFastClockPermitsNoReplay(t *testing.T) {
+	for voterCount := 1; voterCount <= 4; voterCount++ {
+		runMesh(t, voterCount, 1, func(m *testMesh) {
+			m.servers[0].clockOffset.Store(int64(time.Hour))
+			liar, old := m.servers[voterCount], m.source.Current()
+			replayed := freshness.Certificate{Header: old.Header, ExpiryUnixMilli: time.Now().Add(time.Hour + freshness.Lifetime).UnixMilli()}
+			for index, response := range callVoters[signResponse](m.t.Context(), liar, old.Voters, MethodSign, signRequest{0, replayed.GetStatement()}) {
+				replayed.Shares = append(replayed.Shares, freshness.Share{VoterIndex: uint32(index), Signature: *response.Signature})
+			}
+			m.source.Advance()
+			time.Sleep(liar.collectWait())
+			time.Sleep(time.Until(time.UnixMilli(replayed.ExpiryUnixMilli)) - time.Second)
+			if _, err := replayed.CheckExpiry(time.Now()); err == nil && replayed.Verify(m.archive.ID, old.Voters) == nil {
+				t.Errorf("voterCount=%d: a certificate of epoch 0 is valid an hour after a command of epoch 1", voterCount)
+			}
+		})
+	}
+}
+
 func TestCommandWaitsOnlyBesideReaders(t *testing.T) {
 	runMesh(t, 4, 1, func(m *testMesh) {
 		mirror := m.servers[4]
@@ -169,13 +189,15 @@ func TestHaltedServerSignsNothingAndHasNoCertificate(t *testing.T) {
 }
 
 func TestCertificateOfAnotherHistoryIsRejected(t *testing.T) {
-	runMesh(t, 1, 1, func(m *testMesh) {
+	runMesh(t, 4, 1, func(m *testMesh) {
 		fork := m.source.Fork()
 		fork.Publish(map[string][]byte{"other": nil})
 		m.source.Advance()
 		signed := freshnesstest.CertifyUntil(m.archive, fork.Current().Checkpoint(), time.Now().Add(freshness.Lifetime))
-		m.servers[0].becomeLiar(NewProof(signed))
-		if m.servers[1].hasProof() {
+		for _, voter := range m.servers[:4] {
+			voter.becomeLiar(NewProof(signed))
+		}
+		if m.servers[4].hasProof() {
 			t.Error("the mirror accepts a certificate of another header of its epoch")
 		}
 	})

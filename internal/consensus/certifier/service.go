@@ -1,7 +1,8 @@
 // Package certifier signs, collects and distributes freshness certificates, and the waits of commands.
 //
-// Invariant: a server makes the same peer calls for any number of reads, and no more of them while it
-// has no certificate. It verifies and encodes each certificate once. docs/design/freshness.md has the design.
+// Invariant: a server makes the same peer calls for any number of reads without a nonce, and no more of them
+// while it has no certificate. It verifies and encodes each certificate once.
+// docs/design/freshness.md has the design.
 package certifier
 
 import (
@@ -47,6 +48,8 @@ type Config struct {
 	AuditInterval time.Duration
 	Metrics       prometheus.Registerer
 }
+
+func (c Config) hasSoleSigner() bool { return freshness.HasSoleSigner(len(c.Ledger.Current().Voters)) }
 
 // Service is one server's part in freshness certificates. It is safe for concurrent use.
 type Service struct {

@@ -53,7 +53,7 @@ func newSigner(config Config) *Signer {
 // OnLock must be called for each lock of the voter, before it sends the commit.
 func (s *Signer) OnLock(header certificate.Header) {
 	s.useRules(func(state *ledger.State) {
-		isSoleSigner := freshness.CountRequiredShares(len(state.Voters)) == 1
+		isSoleSigner := freshness.HasSoleSigner(len(state.Voters))
 		s.rules.Lock(time.Since(s.startedAt), deadline.Lock{Epoch: header.Epoch, ChangesVoters: header.ChangesVoters(), IsSoleSigner: isSoleSigner})
 		s.signalChange()
 	})

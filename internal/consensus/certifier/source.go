@@ -51,7 +51,8 @@ type obtainFunc func(ctx context.Context, request certificateRequest) (*Proof, e
 func newSource(config Config, tasks *taskGroup, obtain obtainFunc) *source {
 	return &source{
 		config: config, tasks: tasks, obtain: obtain,
-		nonces: &nonceBatcher{tasks: tasks, obtain: obtain}, instants: &nonceBatcher{tasks: tasks, obtain: obtain, isInstant: true},
+		nonces:   &nonceBatcher{config: config, tasks: tasks, obtain: obtain},
+		instants: &nonceBatcher{config: config, tasks: tasks, obtain: obtain, isInstant: true},
 	}
 }
 

@@ -1,6 +1,7 @@
 package deadline_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -40,6 +41,9 @@ const (
 	followsFewClocks       mutation = "takes its time from a majority of liars"
 	needsFewerShares       mutation = "accepts a certificate with one share less"
 	needsFewerWaits        mutation = "accepts waits with one share less"
+	acceptsMinority        mutation = "accepts a certificate of 2f+1 voters that are no quorum"
+	ignoresSoleSigner      mutation = "signs alone long after its lock"
+	trustsOneClock         mutation = "accepts the expiry of a sole signer"
 )
 
 // header is a proposal or a certified epoch. voters has one bit for each of its next voters.
@@ -47,7 +51,8 @@ type header struct {
 	id, epoch uint64
 	voters    uint32
 	// lockers has the correct voters that have committed it.
-	lockers uint32
+	lockers     uint32
+	certifiedAt time.Duration
 }
 
 type server struct {
@@ -73,6 +78,7 @@ type promise struct {
 
 // world holds the servers, and everything that they have signed. The adversary delivers all of it to anybody at
 // any time. The verifier's clock is the true time, so a correct voter's is at most the margin ahead of that.
+// The clock of a sole signer has no bound.
 type world struct {
 	random   *rand.Rand
 	mutation mutation
@@ -180,6 +186,7 @@ func (w *world) lockProposal() {
 		if w.proposal.voters != parent.voters { // Its command collects no acknowledgement.
 			w.returnedAt[w.proposal.epoch] = w.now + freshness.MaxWait
 		}
+		w.proposal.certifiedAt = w.now
 		w.chain, w.proposal = append(w.chain, w.proposal), nil
 	}
 }
@@ -188,7 +195,7 @@ func (w *world) lockHeader(index int, locked *header) {
 	w.record("server=%d locks epoch=%d", index, locked.epoch)
 	w.servers[index].lock = locked
 	w.servers[index].rules.Lock(w.now, deadline.Lock{
-		Epoch: locked.epoch, IsSoleSigner: freshness.CountRequiredShares(w.voterCount) == 1,
+		Epoch: locked.epoch, IsSoleSigner: freshness.HasSoleSigner(w.voterCount) && w.mutation != ignoresSoleSigner,
 		ChangesVoters: locked.voters != w.chain[locked.epoch-1].voters && w.mutation != ignoresLock,
 	})
 }
@@ -278,11 +285,15 @@ func (w *world) drawClockOffset() time.Duration {
 // requestStatement asks for a new statement, or for more shares of an earlier one.
 func (w *world) requestStatement() {
 	requested := statement{epoch: w.drawEpoch(), end: w.now + tick*time.Duration(1+w.random.IntN(10))}
-	if w.random.IntN(4) == 0 {
+	var clockError time.Duration
+	if hasSoleSigner := freshness.HasSoleSigner(w.voterCount); w.random.IntN(4) == 0 || (hasSoleSigner && w.mutation != trustsOneClock) {
 		requested.end, requested.hasNonce = w.now+freshness.NonceLifetime, true
+	} else if hasSoleSigner {
+		clockError = time.Minute
 	}
+	requested.end += clockError
 	for _, index := range w.drawSubset(w.chain[requested.epoch].voters) {
-		voter, remaining := w.servers[index], requested.end-w.now-w.drawClockOffset()
+		voter, remaining := w.servers[index], requested.end-w.now-clockError-w.drawClockOffset()
 		if requested.hasNonce {
 			remaining = deadline.NonceRemaining
 		} else if w.mutation == ignoresLifetime {
@@ -370,7 +381,29 @@ func (w *world) findViolation() error {
 			}
 		}
 	}
-	return w.checkInstantStatements()
+	return cmp.Or(w.checkInstantStatements(), w.checkMinority())
+}
+
+// checkMinority cuts off correct voters that are too few to certify the newest epoch again. After a command
+// without a wait, they may sign its parent only for as long as a wait would have lasted.
+func (w *world) checkMinority() error {
+	newest, signerCount := w.getNewest(), 0
+	if newest.epoch == 0 || w.now <= newest.certifiedAt+freshness.MaxWait {
+		return nil
+	}
+	for index, voter := range w.servers {
+		if w.chain[newest.epoch-1].voters>>index&1 == 1 && !voter.isLiar && voter.epoch < newest.epoch && voter.rules.SignInstant(w.now, newest.epoch-1) == nil {
+			signerCount++
+		}
+	}
+	shareCount := freshness.CountRequiredShares(w.voterCount)
+	if w.mutation == acceptsMinority {
+		shareCount = 2*w.faultCount + 1
+	}
+	if min(signerCount, membership.QuorumSize(w.voterCount)-1) >= shareCount {
+		return fmt.Errorf("epoch=%d was certified at %v, and %d voters certify its parent at %v", newest.epoch, newest.certifiedAt, shareCount, w.now)
+	}
+	return nil
 }
 
 // recoverAndCorrupt uses one fault twice, which independent steps rarely do within a lifetime.
@@ -438,6 +471,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	for _, mutated := range []mutation{
 		ignoresDeadline, ignoresLifetime, forgetsPredecessor, ignoresVoterChange, ignoresLock,
 		skipsRestart, ignoresAdoptedLock, omitsMargin, followsFewClocks, needsFewerShares, needsFewerWaits, forgetsAcknowledgement,
+		acceptsMinority, ignoresSoleSigner, trustsOneClock,
 	} {
 		t.Run(string(mutated), func(t *testing.T) {
 			t.Parallel()

@@ -70,8 +70,18 @@ type Certificate struct {
 	IsInstant bool      `cbor:"6,keyasint,omitempty"`
 }
 
-// CountRequiredShares returns 2f+1 for voterCount voters. Such a set shares a correct voter with every quorum.
-func CountRequiredShares(voterCount int) int { return 2*((voterCount-1)/3) + 1 }
+// HasSoleSigner reports whether voterCount voters tolerate no faulty one, so that one statement is a certificate.
+// Such a certificate must have a nonce: with an expiry, one clock that is ahead would let it be replayed later.
+func HasSoleSigner(voterCount int) bool { return membership.QuorumSize(voterCount) == voterCount }
+
+// CountRequiredShares returns the size of a certificate of voterCount voters. Unless one suffices it is a
+// quorum, so correct voters that can still sign the parent of their lock can also certify that lock.
+func CountRequiredShares(voterCount int) int {
+	if HasSoleSigner(voterCount) {
+		return 1
+	}
+	return membership.QuorumSize(voterCount)
+}
 
 // ParseCertificate decodes a certificate and checks its limits. It verifies nothing.
 func ParseCertificate(encoded []byte) (Certificate, error) {
@@ -95,6 +105,9 @@ func (c Certificate) GetStatement() Statement {
 func (c Certificate) Verify(archiveID signing.Hash, voters membership.VoterSet) error {
 	if c.Header.NextVoterSetHash != voters.Hash() {
 		return fmt.Errorf("freshness certificate of epoch=%d: %w", c.Header.Epoch, ErrOtherVoters)
+	}
+	if c.ExpiryUnixMilli != 0 && HasSoleSigner(len(voters)) {
+		return fmt.Errorf("%w: it has an expiry, but voterCount=%d requires a nonce", ErrInvalid, len(voters))
 	}
 	statement := c.GetStatement()
 	return verifyShares(archiveID, voters, CountRequiredShares(len(voters)), c.Shares, func(share Share) (uint32, signing.Signature, Statement) {

@@ -40,8 +40,8 @@ func TestSignedEncodingsAreStable(t *testing.T) {
 func TestRequiredSharesMeetEveryQuorumInACorrectVoter(t *testing.T) {
 	for voterCount := 1; voterCount <= 1000; voterCount++ {
 		commonCount := freshness.CountRequiredShares(voterCount) + membership.QuorumSize(voterCount) - voterCount
-		if faultCount := (voterCount - 1) / 3; commonCount != faultCount+1 {
-			t.Fatalf("voterCount=%d: commonCount=%d, expected %d", voterCount, commonCount, faultCount+1)
+		if faultCount := (voterCount - 1) / 3; commonCount <= faultCount {
+			t.Fatalf("voterCount=%d: commonCount=%d, expected at least %d", voterCount, commonCount, faultCount+1)
 		}
 	}
 }

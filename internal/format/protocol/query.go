@@ -77,6 +77,9 @@ type Query struct {
 	Fresh bool `cbor:"21,keyasint,omitempty"`
 	// Nonce, with Fresh, asks for a certificate that includes it in place of one with an expiry.
 	Nonce signing.Hash `cbor:"22,keyasint,omitzero"`
+	// FallbackNonce replaces a zero Nonce if the voters sign no expiry: see [freshness.HasSoleSigner]. A client
+	// cannot know that beforehand, since the voters may have changed after its Epoch.
+	FallbackNonce Nonce `cbor:"25,keyasint,omitzero"`
 	// WithWaits asks for [Answer.Waits] of Epoch or a later one. It implies Newest.
 	WithWaits bool `cbor:"23,keyasint,omitempty"`
 	// WithChangedPages adds the result of [FindChangedPages] to an answer under another manifest root than Root.
@@ -118,6 +121,14 @@ type RowScan struct {
 	Prefix []byte `cbor:"1,keyasint,omitempty"`
 	After  []byte `cbor:"2,keyasint,omitempty"`
 	Limit  int    `cbor:"3,keyasint"`
+}
+
+// SelectNonce returns the nonce that the certificate for q includes, or zero if that has an expiry.
+func (q Query) SelectNonce(hasSoleSigner bool) signing.Hash {
+	if hasSoleSigner && q.Nonce == (signing.Hash{}) {
+		copy(q.Nonce[:], q.FallbackNonce[:])
+	}
+	return q.Nonce
 }
 
 // SelectRoot returns the root in header of the tree that q walks.

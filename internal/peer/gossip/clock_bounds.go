@@ -3,8 +3,6 @@ package gossip
 import (
 	"slices"
 	"time"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 )
 
 // VoterClock tells the voters' time to freshness certificates, which tolerate an error of only a second.
@@ -23,7 +21,7 @@ func (v VoterClock) ReadBounds() (earliest, latest time.Time) {
 
 // computeBoundedOffset returns the median of offsets if that lies between two correct voters' clocks, and otherwise nil.
 func computeBoundedOffset(offsets []time.Duration, voterCount int) *time.Duration {
-	if len(offsets) < max(freshness.CountRequiredShares(voterCount), minOutvotingClockCount) {
+	if faultCount := (voterCount - 1) / 3; len(offsets) < max(2*faultCount+1, minOutvotingClockCount) {
 		return nil
 	}
 	return new(computeMedian(offsets))

@@ -122,7 +122,7 @@ func TestServerThatIsBehindDeniesNothing(t *testing.T) {
 	mesh.Servers[0].CutOff()
 	mesh.Source.Advance()
 	mesh.Servers[0].IsImporting.Store(true)
-	smallQuery := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(signing.Encode(protocol.Query{Fresh: true, Paths: []string{"a"}}))
+	smallQuery := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(signing.Encode(protocol.Query{Fresh: true, FallbackNonce: protocol.Nonce{1}, Paths: []string{"a"}}))
 	for _, target := range []string{"/v1/epochs/1", "/v1/holders/" + (signing.Hash{1}).String(), smallQuery} {
 		if actual := sendRequest(mesh, http.MethodGet, target, nil); actual.Code != http.StatusServiceUnavailable {
 			t.Errorf("GET %s: status=%d, expected 503", target, actual.Code)

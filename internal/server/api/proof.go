@@ -35,12 +35,12 @@ func addFreshness(ctx context.Context, config Config, query protocol.Query, answ
 			return nil, &statusError{http.StatusServiceUnavailable, err}
 		}
 	}
-	switch {
+	switch nonce := query.SelectNonce(freshness.HasSoleSigner(len(config.Ledger.Current().Voters))); {
 	case !query.Fresh || query.Pinned:
-	case query.Nonce == signing.Hash{}:
+	case nonce == signing.Hash{}:
 		proof = config.Freshness.FindProof(ctx)
 	default:
-		proof = config.Freshness.ProveNonce(ctx, query.Nonce)
+		proof = config.Freshness.ProveNonce(ctx, nonce)
 	}
 	if proof == nil {
 		return nil, nil

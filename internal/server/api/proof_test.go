@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness/freshnesstest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -84,7 +83,7 @@ func TestAnswerWithoutCommitsNeedsAQuorumsCertificateOfADescendant(t *testing.T)
 		},
 		"no quorum": func(answer *protocol.Answer, _ *certificate.Checkpoint) {
 			signed := freshnesstest.CertifyUntil(archive, mesh.Source.Current().Checkpoint(), expiry)
-			signed.Shares = signed.Shares[:freshness.CountRequiredShares(5)]
+			signed.Shares = signed.Shares[:3]
 			answer.Freshness = signing.Encode(signed)
 		},
 	} {

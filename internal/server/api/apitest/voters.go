@@ -30,7 +30,7 @@ func (v voters) FindFreshEpoch(context.Context) (epoch uint64, ok bool) {
 }
 
 func (v voters) FindProof(context.Context) *certifier.Proof {
-	if v.server.IsIsolated.Load() {
+	if v.server.IsIsolated.Load() || freshness.HasSoleSigner(len(v.selectCheckpoint().Voters)) {
 		return nil
 	}
 	source := v.server.mesh.Source
