@@ -21,6 +21,25 @@ rclone cannot finish an unpinned file that is replaced more often than it can do
 
 `TestDefaultsOfWgetAndRcloneNeverJoinTwoVersions` replaces a file in mid-download, with the real programs, at a mirror, a gateway and the stable address.
 
+### After the period
+
+The period left three joins: a late resume of rclone, a new `wget -c`, and `curl -C -`. A stateless rule sees only the request and the manifest, so the question
+for each program is which right requests equal its resume.
+
+| Program | Right requests that equal a resume | Rule |
+|---|---|---|
+| wget | `--start-pos`, and a resume of the live version. Its own resume goes to `/epochs/N/` | 412 without a time bound. The bound had only been copied from rclone's rule |
+| curl | `-r N-`, and a resume of the live version. htslib, GDAL, HDF5 and DuckDB have other User-Agents | 412 for an open range, without a time bound. A cache may not store such a file for curl |
+| rclone, the file has grown | | None: rclone compares the sizes itself, and starts again |
+| rclone over S3, the file has shrunk | None. The resume ends at the last byte of the old version, beyond the file | 412 without a time bound. rclone had taken the new size from `Content-Range`, and exited 0 |
+| rclone, equal size | A seek of `rclone mount` or `cat --offset`, and the last part of a copy above 250 MiB | The period. The rest is rclone's limit |
+
+`TestLateResumeOfRcloneJoinsOnlyVersionsOfEqualSize` shows that the resume and `cat --offset` are the same bytes on the wire, so any function of the request and the manifest
+answers both alike. A longer period only moves the bound. Two options were rejected by reading:
+
+- Refusing offsets that are not multiples of 4 KiB would spare a mount. But a TLS record or a killed server ends a response at such a multiple too, and no large replaced file could ever be resumed.
+- rclone checks a whole copy against `x-amz-meta-md5chksum`. The manifest has no MD5, a server would have to read the whole file before its first answer, and the HTTP backend has no such check.
+
 ## The time of a version
 
 The period and S3's `LastModified` both need the time of publication. The first plan was to read the certificate of the version's epoch. That was wrong:
@@ -53,7 +72,9 @@ git derives its base URL from the target of its first redirect, which must end l
 ## Recognizing S3
 
 An anonymous request of the AWS SDK for Go 1 has no sign but its User-Agent. No answer to a directory's name suits both protocols: wget and curl need the 301.
-Requiring `Accept` for it would give Go's and Python's own HTTP clients a 404. A list of libraries in the User-Agent remains a guess, and the manual says so.
+A list of S3 libraries failed in the wrong direction: an unknown one followed the 301 and saved the listing as an object. The 301 now needs a known web client or `Accept: text/html`,
+and any other client gets a 404 that names the slash. That costs Go's and Python's own HTTP clients the redirect, and an error is better than a wrong file.
+With a final slash, the request of an unknown S3 client equals the documented request for a listing, so that remains the client's limit. No file has such a key.
 
 ## Python
 

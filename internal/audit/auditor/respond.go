@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -16,7 +17,7 @@ import (
 )
 
 var (
-	errNotSigning = errors.New("the server signs nothing now: it is starting, superseded or not an active member")
+	errNotSigning = publicerror.Errorf("the server signs nothing now: it is starting, superseded or not an active member")
 	errBlocked    = errors.New("this server's operator blocks the file for legal reasons, so only its assigned auditors may challenge it")
 )
 
@@ -82,7 +83,7 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Retry-After", "2")
 		http.Error(writer, err.Error(), http.StatusTooManyRequests)
 	case err != nil:
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		http.Error(writer, publicerror.Describe(err, s.logger), http.StatusServiceUnavailable)
 	default:
 		writer.Header().Set("Content-Type", "application/cbor")
 		writer.Header().Set("Content-Length", strconv.Itoa(len(reply)))
@@ -154,7 +155,7 @@ func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sa
 	record, found, err := s.config.Ledger.LookupID(sample.ID)
 	if err != nil {
 		s.logger.Warn("cannot look up a challenged file", "id", sample.ID, "error", err)
-		return errors.New("the server cannot read its manifest now")
+		return publicerror.Errorf("the server cannot read its manifest now")
 	}
 	isLive := found && record.IsLive()
 	if isLive && !isAuditor && s.blocked.Load().Contains(sample.ID, record.Path) {
@@ -167,7 +168,7 @@ func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sa
 			// The file may have been retired and purged since the first lookup.
 			record, _, err = s.config.Ledger.LookupID(sample.ID)
 			if err != nil {
-				return errors.New("the server cannot read its manifest now")
+				return publicerror.Errorf("the server cannot read its manifest now")
 			}
 		}
 		current, shardBits := s.config.Holdings.Inventory(), s.config.Policy.ShardBits

@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -19,7 +20,7 @@ import (
 )
 
 // ErrNoPage is wrapped by the error of a [NewerEpoch] tree for a page that no peer has supplied.
-var ErrNoPage = errors.New("no peer has supplied a manifest page of the newest epoch")
+var ErrNoPage = publicerror.Errorf("no peer has supplied a manifest page of the newest epoch")
 
 const (
 	// slowFetchDelay is how long a fetch of a certified epoch runs before reads consult that epoch.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -14,8 +15,8 @@ import (
 
 // Errors of [Service.Refresh]. After either, the local epoch is still valid, but may not be the newest.
 var (
-	ErrNoPeer = errors.New("no peer answered")
-	ErrBehind = errors.New("a newer epoch exists and is still being fetched")
+	ErrNoPeer = publicerror.Errorf("no peer answered")
+	ErrBehind = publicerror.Errorf("a newer epoch exists and is still being fetched")
 )
 
 var errStopped = errors.New("refresh: the catch-up service has stopped")

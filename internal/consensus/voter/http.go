@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -63,7 +65,7 @@ func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	case isTooLarge:
 		http.Error(w, fmt.Sprintf("the change exceeds %d bytes", changeset.MaxChangeBytes), http.StatusRequestEntityTooLarge)
 	case errors.Is(err, ErrBusy):
-		writeUnavailable(w, err)
+		writeUnavailable(w, err, s.config.Logger)
 	case errors.Is(err, errNotCached):
 		http.Error(w, err.Error(), http.StatusNotFound)
 	case err != nil:
@@ -90,7 +92,7 @@ func (s *Service) serveChange(ctx context.Context, w http.ResponseWriter, change
 	}
 	rejection, isRejection := errors.AsType[*changeset.Rejection](err)
 	if err != nil && !isRejection {
-		writeUnavailable(w, err)
+		writeUnavailable(w, err, s.config.Logger)
 		return
 	}
 	if isRejection && rejection.Code == changeset.CodeFenced {
@@ -104,7 +106,7 @@ func writeResult(w http.ResponseWriter, result protocol.ChangeResult) {
 	_, _ = w.Write(signing.Encode(result)) // A client that left resubmits.
 }
 
-func writeUnavailable(w http.ResponseWriter, err error) {
+func writeUnavailable(w http.ResponseWriter, err error, logger *slog.Logger) {
 	w.Header().Set("Retry-After", "1")
-	http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	http.Error(w, publicerror.Describe(err, logger), http.StatusServiceUnavailable)
 }

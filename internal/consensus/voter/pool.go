@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -31,7 +32,7 @@ const (
 )
 
 // ErrBusy is wrapped by the error for a change that a full pool or too many requests keep out.
-var ErrBusy = errors.New("too many pending changes")
+var ErrBusy = publicerror.Errorf("too many pending changes")
 
 // errDuplicatePublication refuses a screened copy, with other receipts, of a publication in the pool.
 var errDuplicatePublication = errors.New("the pool has the publication with other receipts")

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/anchor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -38,7 +39,7 @@ const StateDirectoryName = "voter"
 const maxStagedEntryTime = 120 * time.Microsecond
 
 // ErrStopped is returned by calls on a service whose Run has returned.
-var ErrStopped = errors.New("the voter service has stopped")
+var ErrStopped = publicerror.Errorf("the voter service has stopped")
 
 // Observer learns what the voter may have signed. Its methods are called on the event loop, and do not block.
 type Observer interface {

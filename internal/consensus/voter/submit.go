@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -27,7 +28,7 @@ const (
 	submitBytesPerSecond = 256 << 10
 )
 
-var errNotReady = errors.New("the server is starting, and has not yet caught up with its peers")
+var errNotReady = publicerror.Errorf("the server is starting, and has not yet caught up with its peers")
 
 func getSubmitTime(byteCount int) time.Duration {
 	return time.Duration(byteCount) * time.Second / submitBytesPerSecond
@@ -48,7 +49,7 @@ func (s *Service) submit(ctx context.Context, change changeset.Change, mayDelega
 		return 0, errNotReady
 	}
 	if err := s.config.CheckHistory(); err != nil {
-		return 0, err
+		return 0, publicerror.Errorf("%w", err) // /v1/status has it too.
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	state := s.config.Ledger.Current()
@@ -139,7 +140,7 @@ func (u *submission) findOutcome(ctx context.Context) (uint64, error) {
 		default:
 			// The change may depend on an epoch that this server has not seen.
 			if err := u.service.config.Refresh(ctx); err != nil {
-				return 0, fmt.Errorf("the change is invalid in epoch=%d, which may not be the newest: %w", u.checkedEpoch, err)
+				return 0, fmt.Errorf("%w: %w", publicerror.Errorf("the change is invalid in epoch=%d, which may not be the newest", u.checkedEpoch), err)
 			}
 			isRefreshed = true
 		}
@@ -198,7 +199,7 @@ func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan stru
 		u.sendToProposers(ctx, state, start, u.getTargetCount(retryCount))
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("submit change: %s: %w", s.Status().Explanation, ctx.Err())
+			return publicerror.Errorf("submit change: %s: %w", s.Status().Explanation, ctx.Err())
 		case <-s.stopped:
 			return ErrStopped
 		case <-ledgerChanged:

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -188,7 +189,7 @@ func (h *Handler) classifyError(pattern string, err error) (int, string) {
 		return http.StatusServiceUnavailable, "the server is stopping"
 	}
 	h.config.Logger.Warn("metadata request failed", "route", pattern, "error", err)
-	return http.StatusInternalServerError, "internal error; the server's log has the cause"
+	return http.StatusInternalServerError, publicerror.InternalText
 }
 
 func (h *Handler) handleCBOR(pattern string, serve endpoint) {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -95,7 +96,7 @@ func (c *Client) RefreshEpoch(ctx context.Context) (uint64, error) {
 // ConfirmEpoch implements gateway.Catalog.
 func (c *Client) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
 	newest, err := c.client.FindNewestEpoch(ctx)
-	return newest.Number, err == nil && !newest.IsUnconfirmed, err
+	return newest.Number, err == nil && !newest.IsUnconfirmed, translateError(err)
 }
 
 // IsRecentlyConfirmed implements gateway.Catalog.
@@ -195,6 +196,8 @@ func (e translatedError) Unwrap() error { return e.sentinel }
 
 func translateError(err error) error {
 	switch retired, isRetired := errors.AsType[*client.RetiredError](err); {
+	case errors.Is(err, client.ErrUnconfirmed):
+		return publicerror.Errorf("%w", client.ErrUnconfirmed)
 	case errors.Is(err, client.ErrUnavailable):
 		return err
 	case isRetired:

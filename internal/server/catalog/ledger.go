@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -22,7 +23,7 @@ import (
 // listBatchSize is the number of children read from the manifest at one time.
 const listBatchSize = 1024
 
-var errNotReady = errors.New("this server is still fetching the newest epoch")
+var errNotReady = publicerror.Errorf("this server is still fetching the newest epoch")
 
 // Catchup finds newer epochs. catchup.Service implements it.
 type Catchup interface {

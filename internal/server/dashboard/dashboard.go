@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -49,6 +51,7 @@ type Config struct {
 	CheckFreshness func(context.Context) protocol.Freshness
 	// RepairStatus lists more shards at risk than Status does.
 	RepairStatus func() protocol.RepairReport
+	Logger       *slog.Logger
 }
 
 // pageError is a failure with its HTTP status.
@@ -166,7 +169,7 @@ func (d *dashboard) respond(writer http.ResponseWriter, request *http.Request, c
 	statusCode, body, err := render()
 	<-d.slots
 	if err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		http.Error(writer, publicerror.Describe(err, d.config.Logger), http.StatusServiceUnavailable)
 		return
 	}
 	header := writer.Header()

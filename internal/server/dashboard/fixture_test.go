@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -69,6 +70,7 @@ func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
 	doubleVote := evidence.NewDoubleVote(archiveID, signVote(archiveID), signVote(f.ledger.Current().HeaderHash))
 	routes := http.NewServeMux()
 	if err := Register(routes, Config{
+		Logger:    slog.New(slog.DiscardHandler),
 		PublicURL: "https://www.example.org" + pathPrefix, Ledger: f.ledger.Ledger,
 		Status: func() (protocol.StatusReport, error) {
 			status := f.status

@@ -3,10 +3,10 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -33,7 +33,7 @@ func ConvertUnconfirmedNotFound(err error, epoch, knownEpoch uint64) error {
 	if !IsMiss(err) || epoch <= knownEpoch {
 		return err
 	}
-	return fmt.Errorf("this server %s to know of epochs after %d: %s", protocol.UnconfirmedText, knownEpoch, err.Error())
+	return publicerror.Errorf("this server %s to know of epochs after %d: %s", protocol.UnconfirmedText, knownEpoch, err.Error())
 }
 
 // LatestEpoch selects the newest manifest.

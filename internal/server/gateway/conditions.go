@@ -44,7 +44,7 @@ func (r *request) answerPreconditions() bool {
 	status := evaluatePreconditions(r, "", versionDate{})
 	switch status {
 	case http.StatusNotModified:
-		addCacheControl(r)
+		addCacheControl(r, false)
 		r.writeHeader(status, -1)
 	case http.StatusPreconditionFailed:
 		r.writeText(status, "precondition failed: the document has no entity tag")

@@ -3,11 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"strings"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
@@ -64,7 +64,7 @@ func (g *Gateway) findDate(ctx context.Context, file File, kind ReferenceKind) (
 		return date, err
 	}
 	if date.addedEpoch != file.AddedEpoch {
-		return date, fmt.Errorf("the versions of path=%q up to epoch=%d are not known yet", file.Path, file.AddedEpoch)
+		return date, publicerror.Errorf("the versions of path=%q up to epoch=%d are not known yet", file.Path, file.AddedEpoch)
 	}
 	if date.isReplacement && date.addedEpoch > remembered.addedEpoch {
 		g.dates.Add(strings.Clone(file.Path), date) // The path may be part of a larger request.

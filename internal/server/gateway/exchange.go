@@ -12,8 +12,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -156,7 +158,7 @@ func newStatusError(status int, format string, arguments ...any) error {
 }
 
 func (g *Gateway) writeError(r *request, err error) {
-	status, retryAfter := http.StatusServiceUnavailable, time.Second
+	status, retryAfter, message := http.StatusServiceUnavailable, time.Second, err.Error()
 	if refusal, ok := errors.AsType[*statusError](err); ok {
 		status, retryAfter = refusal.status, refusal.retryAfter
 	} else if errors.Is(err, ErrNotFound) || errors.Is(err, ErrIsDirectory) {
@@ -165,16 +167,38 @@ func (g *Gateway) writeError(r *request, err error) {
 		status = http.StatusGone
 	} else if errors.Is(err, errResponseMemoryFull) {
 		r.paced.isRefused = true // Readers then take it for an overload.
+	} else {
+		message = publicerror.Describe(markUnavailable(err), g.config.Logger)
 	}
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		r.addHeader("Retry-After", strconv.FormatInt(int64((retryAfter+time.Second-1)/time.Second), 10))
 	}
 	g.metrics.countRefusal(status)
 	if r.isS3() {
-		r.writeS3Error(status, findS3ErrorCode(status), err.Error())
+		r.writeS3Error(status, findS3ErrorCode(status), message)
 		return
 	}
-	r.writeText(status, err.Error())
+	r.writeText(status, message)
+}
+
+// maxNamedServerCount bounds the servers in the text of a 503.
+const maxNamedServerCount = 24
+
+// markUnavailable adds a public text to the failure of a read, whose own text may name local addresses.
+func markUnavailable(err error) error {
+	if failed, ok := errors.AsType[*download.Error](err); ok {
+		var asked []string
+		for _, failure := range failed.Failures[:min(len(failed.Failures), maxNamedServerCount)] {
+			asked = append(asked, failure.Mirror.URL)
+		}
+		return errors.Join(err, publicerror.Errorf("unavailable: no verified answer from servers=%q", asked))
+	}
+	for _, cause := range []error{download.ErrUnavailable, cache.ErrFull} {
+		if errors.Is(err, cause) {
+			return errors.Join(err, publicerror.Errorf("%w", cause))
+		}
+	}
+	return err
 }
 
 // writeText sends a message that no cache may keep: a missing file may be saved

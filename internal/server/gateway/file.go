@@ -39,7 +39,7 @@ func (g *Gateway) serveFile(r *request, file File, kind ReferenceKind) error {
 	case http.StatusPreconditionFailed:
 		return newStatusError(status, "precondition failed: the entity tag is %s", described.entityTag)
 	}
-	if err := checkResume(r, file, date); err != nil {
+	if err := checkResume(r, g.config.Catalog, file, date); err != nil {
 		return err
 	}
 	if g.shouldRedirect(r, file) {

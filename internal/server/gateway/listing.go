@@ -91,7 +91,7 @@ func (g *Gateway) sendListing(r *request, page listingPage, isConfirmed bool) er
 	body := &deferredBody{request: r, writeHeader: func() {
 		r.addContentType("text/html; charset=utf-8")
 		r.addHeader("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
-		addCacheControl(r)
+		addCacheControl(r, false)
 		r.writeHeader(http.StatusOK, measured.length)
 	}}
 	switch {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/xml"
 	"fmt"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"io"
 	"maps"
 	"net/http"
@@ -15,6 +14,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 var linkPattern = regexp.MustCompile(`href=["']([^"']*)`)
@@ -57,7 +58,7 @@ func TestListingsLeadToEveryAwkwardName(t *testing.T) {
 		t.Errorf("a name became markup: %s", body)
 	}
 	for target, expected := range map[string]string{"/files/c:d.txt?epoch=9": "c%3Ad.txt/?epoch=9", "/files": "files/", "/mirror": "mirror/"} {
-		if actual := server.fetch("HEAD", target); actual.status != http.StatusMovedPermanently || actual.header.Get("Location") != expected {
+		if actual := server.fetch("HEAD", target, "Accept", "text/html"); actual.status != http.StatusMovedPermanently || actual.header.Get("Location") != expected {
 			t.Errorf("HEAD %s = %d to %q, expected 301 to %q", target, actual.status, actual.header.Get("Location"), expected)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -90,7 +91,7 @@ func (g *Gateway) serveMetalink(r *request, rawPath string) error {
 		mirrors = append(mirrors, download.Mirror{URL: address}) // It keeps a saved document usable after the holders change.
 	}
 	if len(mirrors) == 0 {
-		return fmt.Errorf("path=%q has no audited holder for now", filePath)
+		return publicerror.Errorf("path=%q has no audited holder for now", filePath)
 	}
 
 	pieceLength := computePieceLength(file.Object.Size)
@@ -162,7 +163,7 @@ func (g *Gateway) visitPieces(ctx context.Context, file File, pieceLength int64,
 	select {
 	case g.pieces.jobSlots <- struct{}{}:
 	case <-time.After(pieceJobTimeout):
-		return fmt.Errorf("busy: the pieces of %d other files are being hashed", maxPieceJobs)
+		return publicerror.Errorf("busy: the pieces of %d other files are being hashed", maxPieceJobs)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

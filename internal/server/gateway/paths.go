@@ -121,12 +121,14 @@ func (g *Gateway) servePath(r *request, rawPath string, epoch uint64) error {
 		return g.serveTaggedVersion(r, reference)
 	}
 	err = g.serveReference(r, reference)
-	// Over S3, rclone follows a redirect and saves the listing as a file. After a 404, both its backends list the directory.
-	if errors.Is(err, ErrIsDirectory) && (!r.isHead || !r.isRclone) {
-		r.redirectToDirectory(rawPath)
-		return nil
+	switch {
+	case !errors.Is(err, ErrIsDirectory):
+		return err
+	case !r.expectsListing():
+		return fmt.Errorf("%w; the URL of its listing ends with a slash", err)
 	}
-	return err
+	r.redirectToDirectory(rawPath)
+	return nil
 }
 
 // redirectToDirectory appends a slash. The Location is relative, so it keeps the

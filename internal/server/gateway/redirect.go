@@ -12,6 +12,7 @@ import (
 	"path"
 	"strings"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -113,7 +114,7 @@ func (g *Gateway) serveTaggedVersion(r *request, reference Reference) error {
 	}
 	switch _, err := g.config.Catalog.Resolve(r.ctx, reference); {
 	case err == nil:
-		return fmt.Errorf("path=%q was replaced after the redirect; request the original URL again", reference.Path)
+		return publicerror.Errorf("path=%q was replaced after the redirect; request the original URL again", reference.Path)
 	case IsMiss(err):
 		return readError
 	default:

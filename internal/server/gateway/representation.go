@@ -59,7 +59,7 @@ func describeFile(file File, kind ReferenceKind, date versionDate) representatio
 // addValidators adds the fields that a 304 has too.
 func (d *representation) addValidators(r *request) {
 	r.addHeader("ETag", d.entityTag)
-	addCacheControl(r)
+	addCacheControl(r, d.date.isReplacement)
 }
 
 func (d *representation) addHeaders(r *request, contentType string) {

@@ -12,32 +12,40 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 )
 
-// wget and rclone resume a short body by themselves, with a range and no validator. The rules of this
-// file depend only on the request and the manifest, so every server applies them alike. See journal/stateless-http-rules.md.
+// wget, curl and rclone resume a download with a range and no validator. The rules of this file depend only
+// on the request and the manifest, so every server applies them alike. See journal/stateless-http-rules.md.
 const (
-	// resumeRefusalPeriod is how long after a replacement such a range is refused.
+	// resumeRefusalPeriod is how long after a replacement every such range of rclone is refused.
 	resumeRefusalPeriod = 10 * time.Minute
 	// replacementCheckInterval is how often a response to rclone checks that its version is still live.
 	replacementCheckInterval = time.Minute
 )
 
-// checkResume refuses a range that may continue a download of the path's previous version.
+// checkResume refuses a range that may continue a download of an earlier version of the path.
 // Ignoring Range would not do: wget then skips the start of the body.
-func checkResume(r *request, file File, date versionDate) error {
-	if !r.isWget && !r.isRclone || r.isPinned || r.isHead || !date.isReplacement {
+func checkResume(r *request, catalog Catalog, file File, date versionDate) error {
+	if r.isPinned || r.isHead || !date.isReplacement || r.requestHeader("If-Range") != "" || r.requestHeader("If-Match") != "" {
 		return nil
 	}
 	field := r.requestHeader("Range")
-	hasValidator := r.requestHeader("If-Range") != "" || r.requestHeader("If-Match") != ""
-	if field == "" || strings.HasPrefix(field, "bytes=0-") || hasValidator {
+	firstText, lastText, _ := strings.Cut(strings.TrimPrefix(field, "bytes="), "-")
+	if first, ok := parsePosition(firstText); !ok || first == 0 {
 		return nil
 	}
 	addedTime := time.Unix(file.AddedUnix, 0).UTC()
-	if r.getDate().Sub(addedTime).Abs() >= resumeRefusalPeriod {
+	isRefused := r.isWget || (r.isCurl && lastText == "") || (r.isRclone && r.getDate().Sub(addedTime).Abs() < resumeRefusalPeriod)
+	// Over S3, rclone resumes up to the last byte of its version. It notices by itself only that a file has grown.
+	if last, ok := parsePosition(lastText); ok && r.isRclone && !isRefused && last >= file.Object.Size {
+		err := catalog.ScanVersions(r.ctx, file, 0, func(version File) { isRefused = isRefused || last == version.Object.Size-1 })
+		if err != nil {
+			return err
+		}
+	}
+	if !isRefused {
 		return nil
 	}
-	return newStatusError(http.StatusPreconditionFailed, "path=%q was replaced at %s, and range=%.80q may continue the previous version: read it from the start, or from /epochs/%d/",
-		file.Path, addedTime.Format(time.RFC3339), field, file.AddedEpoch)
+	return newStatusError(http.StatusPreconditionFailed, "path=%q was replaced in epoch=%d, and range=%.80q may continue an earlier version: read it from the start, or from /epochs/%[2]d/",
+		file.Path, file.AddedEpoch, field)
 }
 
 // redirectToEpoch sends wget, which resumes at the target of a redirect, to a URL that has only this version.

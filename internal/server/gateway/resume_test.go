@@ -62,7 +62,7 @@ func TestAutomaticResumeNeverContinuesAnotherVersion(t *testing.T) {
 	}
 }
 
-// rclone may also join two versions by such a range, which the threat model lists as a limit.
+// A seek of rclone mount, or the last part of a large copy, sends the same request as a resume.
 func TestRangeIsAcceptedAfterTheRefusalPeriod(t *testing.T) {
 	catalog := newFakeCatalog()
 	server := startServer(t, catalog)

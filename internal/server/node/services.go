@@ -266,7 +266,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	routes.Handle(apiPattern, apiHandler)
 	if err := dashboard.Register(routes, dashboard.Config{
 		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot, Evidence: s.Gossip.Evidence,
-		ConfirmLedger: apiHandler.ConfirmLedger, CheckFreshness: apiHandler.CheckFreshness, RepairStatus: s.Repairer.Status,
+		ConfirmLedger: apiHandler.ConfirmLedger, CheckFreshness: apiHandler.CheckFreshness, RepairStatus: s.Repairer.Status, Logger: n.logger,
 	}); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ package redirect
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
@@ -33,7 +33,7 @@ const (
 	retryDelay          = time.Second
 )
 
-var errNoView = errors.New("the states of the mirrors are unknown for now")
+var errNoView = publicerror.Errorf("the states of the mirrors are unknown for now")
 
 // Config configures a Selector. The fields before Guard are required.
 type Config struct {

@@ -2,13 +2,13 @@ package redirect
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -26,7 +26,7 @@ const (
 	maxDemandBytes = 8 << 20
 )
 
-var errNoMirror = errors.New("no verified mirror is reachable")
+var errNoMirror = publicerror.Errorf("no verified mirror is reachable")
 
 // selection draws one of the mirrors that it is offered, in proportion to their free rates.
 type selection struct {
