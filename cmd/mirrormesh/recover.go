@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -53,7 +54,8 @@ func newRecoverCommand(global *globalOptions) *cobra.Command {
 
 Run it beside a running server that has the history to keep. The recovery starts from the newest epoch
 of that history on any reachable server, so start every server that still exists first.
-It needs the admins and a quorum of that epoch's voters. The local server signs once the admins have.
+It needs the admins and a quorum of that epoch's voters. The admins sign first, and then the local server.
+If too few voters are running, their operators' keys sign in their place, and the admins sign last.
 If signatures are missing, carry the output file to 'mirrormesh recover sign'.`,
 		Example: "  mirrormesh recover --config config.toml --key admin.key\n  mirrormesh recover --config config.toml --key admin.key --remove lost-server",
 	}, func(command *cobra.Command, server *localServer, _ []string) error {
@@ -72,12 +74,13 @@ If signatures are missing, carry the output file to 'mirrormesh recover sign'.`,
 			return global.printResult(command, newRecoveryReport(draft), newRecoveryReport(draft).printPreview)
 		}
 		if len(flags.keyFiles) == 0 {
-			server = nil // The admins sign first.
+			server = nil // A draft stops no voter.
 		}
 		return flags.signRecovery(command, global, server, draft, outputFile)
 	})
 	flags.register(command)
 	command.Flags().StringArrayVar(&request.RemovedServers, "remove", nil, "remove the `SERVER` with this name or ID, such as a lost voter or witness; may be repeated")
+	command.Flags().BoolVar(&request.UsesOperatorKeys, "operator-keys", false, "let operators' keys sign even though a quorum of the voters is running")
 	command.Flags().StringArrayVar(&logFiles, "log", nil, "also supersede the recoveries in this `FILE`, the KEY.recoveries.json of an offline admin key; may be repeated")
 	command.Flags().StringVarP(&outputFile, "output", "o", "recovery.json", "write the recovery and its signatures to `FILE`")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "show the recovery only")
@@ -139,8 +142,13 @@ func loadRecordLogs(archiveID signing.Hash, keyFiles, logFiles []string) (trustf
 }
 
 // signRecovery adds the signatures of the keys, and that of server unless it is nil, and saves the file at path.
+// If server refuses, no signature that it was shown is saved.
 func (f recoveryFlags) signRecovery(command *cobra.Command, global *globalOptions, server *localServer, result catchup.RecoveryResult, path string) error {
-	adminKeyFiles, err := f.signWithKeys(&result.File)
+	keys, err := f.loadSigningKeys(result.File)
+	if err != nil {
+		return err
+	}
+	waitingCount, err := f.signWithKeys(&result.File, keys)
 	if err != nil {
 		return err
 	}
@@ -151,20 +159,14 @@ func (f recoveryFlags) signRecovery(command *cobra.Command, global *globalOption
 	if err := global.confirmOnTerminal(command, f.isConfirmed, report.printPreview); err != nil {
 		return err
 	}
-	for _, keyFile := range adminKeyFiles {
-		if err := trustfile.AppendRecordLog(trustfile.GetRecordLogPath(keyFile), result.File.Genesis.ArchiveID(), result.File.First.Recovery.Record); err != nil {
-			printLine(command.ErrOrStderr(), "warning: %v; a later recovery supersedes this one only if it reaches a server that has it", err)
-		}
-	}
-	if err := result.File.Save(path); err != nil {
+	if err := f.submitSignatures(command, keys, server, &result, path); err != nil {
 		return err
 	}
-	// An admin who signs before the threshold is reached may well do so beside a server.
-	if server != nil && (result.File.HasAdminSignatures() || len(f.keyFiles) == 0) {
-		if err := server.send(command.Context(), http.MethodPost, node.ControlRecoverSignRoute, textfile.EncodeJSON(result.File), &result); err != nil {
-			return err
-		}
-		if err := result.File.Save(path); err != nil {
+	// The server's signature may have completed the quorum for which an admin's key waits.
+	if remainingCount, err := f.signWithKeys(&result.File, keys); err != nil {
+		return err
+	} else if remainingCount < waitingCount && !result.IsStarted {
+		if err := f.submitSignatures(command, keys, server, &result, path); err != nil {
 			return err
 		}
 	}
@@ -175,14 +177,38 @@ func (f recoveryFlags) signRecovery(command *cobra.Command, global *globalOption
 			printLine(output, "Started at epoch %d. Have every other voter that was restored sign too, and any that halts accept.", report.FirstEpoch)
 		case report.MissingSignatures != "":
 			printLine(output, "Not started: %s\nHave %s signed with `mirrormesh recover sign`.", report.MissingSignatures, escapeText(path))
+			if result.File.First.Recovery.Record.UsesOperatorKeys {
+				printLine(output, "The voters and operators sign first, and the admins last.")
+			}
 		default:
 			printLine(output, "Not started, but fully signed. Run `mirrormesh recover sign` with %s beside the server that drafted it.", escapeText(path))
 		}
 	})
 }
 
-// signWithKeys signs file in memory, and returns the files of the admin keys among the signers.
-func (f recoveryFlags) signWithKeys(file *trustfile.RecoveryFile) (adminKeyFiles []string, _ error) {
+// submitSignatures logs the record beside each admin key that has signed, lets server sign if it may, and saves the file at path.
+func (f recoveryFlags) submitSignatures(command *cobra.Command, keys []signing.PrivateKey, server *localServer, result *catchup.RecoveryResult, path string) error {
+	file := result.File
+	record, signers := file.First.Recovery.Record, trustfile.ListSigners(file.First)
+	for index, key := range keys {
+		if !signers[key.Public()] || !slices.Contains(file.BaseMembers.Admins, key.Public()) {
+			continue
+		}
+		if err := trustfile.AppendRecordLog(trustfile.GetRecordLogPath(f.keyFiles[index]), file.Genesis.ArchiveID(), record); err != nil {
+			printLine(command.ErrOrStderr(), "warning: %v; a later recovery supersedes this one only if it reaches a server that has it", err)
+		}
+	}
+	// An admin who signs before the threshold is reached may well do so beside a server.
+	if server != nil && (file.HasAdminSignatures() || record.UsesOperatorKeys || len(keys) == 0) {
+		if err := server.send(command.Context(), http.MethodPost, node.ControlRecoverSignRoute, textfile.EncodeJSON(file), result); err != nil {
+			return err
+		}
+	}
+	return result.File.Save(path)
+}
+
+// loadSigningKeys refuses a server's key, and one that has signed a record that file does not supersede.
+func (f recoveryFlags) loadSigningKeys(file trustfile.RecoveryFile) ([]signing.PrivateKey, error) {
 	keys, err := loadKeys(f.keyFiles)
 	if err != nil {
 		return nil, err
@@ -190,8 +216,8 @@ func (f recoveryFlags) signWithKeys(file *trustfile.RecoveryFile) (adminKeyFiles
 	record := file.First.Recovery.Record
 	for index, key := range keys {
 		keyFile := f.keyFiles[index]
-		if _, isServer := file.BaseMembers.FindServer(key.Public()); isServer || !file.Sign(key) {
-			return nil, newUsageError("%s is not the key of an admin or of a voter's operator in epoch=%d", keyFile, file.BaseChain.Latest.Header.Epoch)
+		if _, isServer := file.BaseMembers.FindServer(key.Public()); isServer {
+			return nil, newUsageError("%s is the key of a server, which signs by itself", keyFile)
 		}
 		logged, err := loadRecordLogs(file.Genesis.ArchiveID(), []string{keyFile}, nil)
 		if err != nil {
@@ -203,11 +229,23 @@ func (f recoveryFlags) signWithKeys(file *trustfile.RecoveryFile) (adminKeyFiles
 					keyFile, generation, trustfile.GetRecordLogPath(keyFile))
 			}
 		}
-		if slices.Contains(file.BaseMembers.Admins, key.Public()) {
-			adminKeyFiles = append(adminKeyFiles, keyFile)
+	}
+	return keys, nil
+}
+
+// signWithKeys signs file in memory, and counts the admin keys that must wait for further operators.
+func (f recoveryFlags) signWithKeys(file *trustfile.RecoveryFile, keys []signing.PrivateKey) (waitingCount int, _ error) {
+	for range 2 { // An operator's key may follow an admin's in keys.
+		waitingCount = 0
+		for index, key := range keys {
+			if err := file.Sign(key); errors.Is(err, trustfile.ErrAdminsSignLast) {
+				waitingCount++
+			} else if err != nil {
+				return 0, newUsageError("cannot sign with %s: %v", f.keyFiles[index], err)
+			}
 		}
 	}
-	return adminKeyFiles, nil
+	return waitingCount, nil
 }
 
 func newRecoveryReport(result catchup.RecoveryResult) recoveryReport {

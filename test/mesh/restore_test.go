@@ -36,6 +36,10 @@ func (m *testMesh) recoverArchive(voters []testnet.Server, draftArguments ...str
 	for _, voter := range voters[1:] {
 		m.run("recover", "sign", recoveryFile, "--config", voter.ConfigFile)
 	}
+	file, err := trustfile.LoadRecoveryFile(recoveryFile)
+	if m.require(err); !file.HasAdminSignatures() {
+		m.run("recover", "sign", recoveryFile, "--config", voters[0].ConfigFile, "--key", keyFile)
+	}
 }
 
 // waitUntilHalted waits until the log of server reports a halt with expectedText.
@@ -89,6 +93,41 @@ func TestRecoveryRemovesLostVotersWhoseOperatorsSignInTheirPlace(t *testing.T) {
 	keyFile := filepath.Join(t.TempDir(), "operator.key")
 	mesh.require(trustfile.SaveKey(keyFile, mesh.State().Topology.DeriveKey("operator/"+servers[2].Operator)))
 	mesh.recoverArchive(servers[:2], "--key", keyFile, "--remove", servers[2].Name, "--remove", servers[3].Name)
+	mesh.publish("after", 1, dataset.FixedSize(3000))
+	mesh.requireOneRootPerEpoch()
+	mesh.requireSavedFiles()
+}
+
+func TestOperatorsKeysRecoverOnlyAnArchiveThatHasStopped(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	servers, directory := mesh.State().Servers, t.TempDir()
+	saveKey := func(name string) string {
+		path := filepath.Join(directory, filepath.Base(name)+".key")
+		mesh.require(trustfile.SaveKey(path, mesh.State().Topology.DeriveKey(name)))
+		return path
+	}
+	adminKey, operatorKeys := saveKey("admin"), []string{saveKey("operator/" + servers[2].Operator), saveKey("operator/" + servers[3].Operator)}
+	recoveryFile := filepath.Join(directory, "recovery.json")
+	draft := []string{"recover", "--config", servers[0].ConfigFile, "--output", recoveryFile, "--key", adminKey, "--key", operatorKeys[0]}
+	mesh.publishAndWait("before", 1, dataset.FixedSize(3000))
+	mesh.requireExitCode(2, "--operator-keys", draft...)
+	mesh.requireExitCode(1, "are running", append(draft, "--key", operatorKeys[1], "--operator-keys")...)
+	mesh.publish("running", 1, dataset.FixedSize(3000))
+
+	// The recovery is given up, and the three other voters go on.
+	mesh.require(mesh.Kill(testnet.Names(servers[2:])...))
+	mesh.requireText(mesh.run(draft...), "Not started", "admins last")
+	mesh.require(mesh.Start(testnet.Names(servers[2:])...))
+	mesh.publishAndWait("later", 1, dataset.FixedSize(3000))
+	mesh.requireText(mesh.run("recover", "sign", recoveryFile, "--offline", "--key", operatorKeys[1]), "0 of 1 required admin")
+	mesh.requireExitCode(1, "would lose", "recover", "sign", recoveryFile, "--config", servers[1].ConfigFile, "--key", adminKey)
+	if file, err := trustfile.LoadRecoveryFile(recoveryFile); err != nil || file.HasAdminSignatures() {
+		t.Fatalf("LoadRecoveryFile = %v, or the refused admin's signature was saved", err)
+	}
+
+	mesh.require(mesh.Kill(testnet.Names(servers[2:])...))
+	mesh.requireText(mesh.run(append(draft, "--key", operatorKeys[1])...), "Started")
+	mesh.require(mesh.Start(testnet.Names(servers[2:])...))
 	mesh.publish("after", 1, dataset.FixedSize(3000))
 	mesh.requireOneRootPerEpoch()
 	mesh.requireSavedFiles()

@@ -40,6 +40,8 @@ type DraftRequest struct {
 	RemovedServers []string `json:"removed_servers"`
 	// KnownRecords are superseded in addition to those of the reachable servers.
 	KnownRecords trustfile.KnownRecords `json:"known_records"`
+	// UsesOperatorKeys sets that field of the record even if a quorum of the voters is reachable.
+	UsesOperatorKeys bool `json:"uses_operator_keys,omitempty"`
 }
 
 // RecoveryResult is the result of [Recoverer.Draft] and [Recoverer.Sign].
@@ -52,15 +54,29 @@ type RecoveryResult struct {
 }
 
 // Draft returns an unsigned recovery. Its base is the newest descendant of the ledger that a reachable server has, which
-// the ledger imports even if the anchor is later. It supersedes the record of every reachable server.
+// the ledger imports even if the anchor is later. It supersedes the record of every reachable server,
+// but of a removed one only if the ledger's admins and voters have signed it: former keys can forge the last generation.
 func (r Recoverer) Draft(ctx context.Context, request DraftRequest) (result RecoveryResult, err error) {
 	s, known := r.service, trustfile.KnownRecords{}
 	known.Merge(request.KnownRecords)
 	var state *ledger.State
+	var poll serverPoll
 	for passCount := 0; passCount < maxDraftPassCount && state != s.ledger.Current(); passCount++ {
 		state = s.ledger.Current()
-		result.Warnings, _ = r.pollServers(ctx, state, known)
+		poll = r.pollServers(ctx, state)
+		for key, chain := range poll.otherChains {
+			isPeer := func(reference string) bool {
+				removed, _ := findActiveServer(state.Members, reference) // The final state decides about an error.
+				return removed == key
+			}
+			isRemoved := slices.ContainsFunc(request.RemovedServers, isPeer)
+			chain.Transitions = slices.DeleteFunc(chain.Transitions, func(first certificate.Transition) bool {
+				return isRemoved && certificate.AuthorizeRecovery(s.ledger.ArchiveID(), first, state.Header, state.Members) != nil
+			})
+			addRecords(known, chain)
+		}
 	}
+	result.Warnings = poll.warnings
 	if state = s.ledger.Current(); state.Header.Epoch == 0 || ctx.Err() != nil {
 		return result, cmp.Or(ctx.Err(), errors.New("neither this server nor a reachable one has an epoch; restore a backup of the data directory first"))
 	}
@@ -78,6 +94,10 @@ func (r Recoverer) Draft(ctx context.Context, request DraftRequest) (result Reco
 	addRecords(known, file.BaseChain)
 	addRecords(known, proof)
 	record := known.DraftSuccessor()
+	if record.Generation > membership.MaxGeneration {
+		return result, fmt.Errorf("generation=%d is the last; if a server shows a forged one, name it with --remove. %s", membership.MaxGeneration, strings.Join(result.Warnings, " "))
+	}
+	record.UsesOperatorKeys = request.UsesOperatorKeys || needsOperatorKeys(state.Members, append(poll.reachable, s.self))
 	for _, reference := range request.RemovedServers {
 		key, err := findActiveServer(state.Members, reference)
 		if err != nil {
@@ -88,6 +108,16 @@ func (r Recoverer) Draft(ctx context.Context, request DraftRequest) (result Reco
 	file.First, file.Members, err = state.History.DraftRecovery(record)
 	result.File = file
 	return result, err
+}
+
+// needsOperatorKeys reports whether the reachable voters are no quorum, or an admin's signature also counts as an operator's.
+func needsOperatorKeys(members *membership.Membership, reachable []signing.PublicKey) bool {
+	authority, signers := membership.NewRecoveryAuthority(members), map[signing.PublicKey]bool{}
+	for _, key := range reachable {
+		signers[key] = true
+	}
+	isAdmin := func(key signing.PublicKey) bool { return slices.Contains(authority.Admins, key) }
+	return trustfile.CheckOperatorQuorum(authority, signers) != nil || slices.ContainsFunc(authority.OperatorKeys, isAdmin)
 }
 
 func addRecords(known trustfile.KnownRecords, chain certificate.Chain) {
@@ -111,9 +141,17 @@ func findActiveServer(members *membership.Membership, reference string) (signing
 	return keys[0], nil
 }
 
-// pollServers asks every active server of state, imports what descends from the ledger, and adds the records of other
-// histories to known. It returns a warning for each server that is unreachable or has another history, and the keys of those that answer.
-func (r Recoverer) pollServers(ctx context.Context, state *ledger.State, known trustfile.KnownRecords) (warnings []string, reachable []signing.PublicKey) {
+// serverPoll is the result of [Recoverer.pollServers].
+type serverPoll struct {
+	// warnings names each server that is unreachable or has another history.
+	warnings  []string
+	reachable []signing.PublicKey
+	// otherChains has, by server, the chains that the ledger has not imported. Each is verified from the genesis.
+	otherChains map[signing.PublicKey]certificate.Chain
+}
+
+// pollServers asks every active server of state, and imports what descends from the ledger.
+func (r Recoverer) pollServers(ctx context.Context, state *ledger.State) serverPoll {
 	s := r.service
 	s.introduceAnchorPeers()
 	servers := slices.DeleteFunc(slices.Clone(state.Members.Servers), func(server membership.Server) bool {
@@ -133,22 +171,24 @@ func (r Recoverer) pollServers(ctx context.Context, state *ledger.State, known t
 		})
 	}
 	_ = calls.Wait() // No call returns an error.
+	poll := serverPoll{otherChains: map[signing.PublicKey]certificate.Chain{}}
 	for index, server := range servers {
 		name := fmt.Sprintf("Server %q of operator %q", server.Name, state.Members.Operators[server.OperatorIndex].Name)
 		if answers[index] == nil {
-			warnings = append(warnings, name+" is unreachable. Any later epoch that it has is lost until it is merged.")
+			poll.warnings = append(poll.warnings, name+" is unreachable. Any later epoch that it has is lost until it is merged.")
 			continue
 		}
-		reachable = append(reachable, server.Key)
-		if warning := r.mergeServer(ctx, server.Key, *answers[index], known); warning != "" {
-			warnings = append(warnings, name+" "+warning)
+		chain, warning := r.mergeServer(ctx, server.Key, *answers[index])
+		poll.reachable, poll.otherChains[server.Key] = append(poll.reachable, server.Key), chain
+		if warning != "" {
+			poll.warnings = append(poll.warnings, name+" "+warning)
 		}
 	}
-	return warnings, reachable
+	return poll
 }
 
-// mergeServer returns the empty string if the ledger has, or has imported, the newest header of peer.
-func (r Recoverer) mergeServer(ctx context.Context, peer signing.PublicKey, answer status, known trustfile.KnownRecords) (warning string) {
+// mergeServer returns the chain of peer, or nothing if the ledger has, or has imported, its newest header.
+func (r Recoverer) mergeServer(ctx context.Context, peer signing.PublicKey, answer status) (_ certificate.Chain, warning string) {
 	s := r.service
 	hasHeader := func() bool {
 		hash, err := s.ledger.Current().History.FindHeaderHash(answer.Epoch)
@@ -156,16 +196,15 @@ func (r Recoverer) mergeServer(ctx context.Context, peer signing.PublicKey, answ
 	}
 	state := s.ledger.Current()
 	if hasHeader() || (answer.Epoch > state.Header.Epoch && s.importSnapshot(ctx, state, s.buildLedgerPosition(state), peer) == nil) {
-		return ""
+		return certificate.Chain{}, ""
 	}
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
 	chain, decision, err := s.fetchDecision(ctx, s.buildLedgerPosition(state), peer)
-	addRecords(known, chain)
 	if err == nil && decision.Action == certificate.Ignore {
-		return ""
+		return chain, ""
 	}
-	return fmt.Sprintf("has epoch %d, which this server cannot import. The recovery abandons it.", answer.Epoch)
+	return chain, fmt.Sprintf("has epoch %d, which this server cannot import. The recovery abandons it.", answer.Epoch)
 }
 
 // Sign ends the server's voting in its generation for good, and adds its signature to file if that counts.
@@ -176,19 +215,19 @@ func (r Recoverer) Sign(ctx context.Context, file trustfile.RecoveryFile) (Recov
 		return RecoveryResult{}, fmt.Errorf("the recovery is for archive %s, expected %s", actual, s.ledger.ArchiveID())
 	}
 	// The ledger may lack the base, or a server may have an epoch after it by now.
-	_, reachable := r.pollServers(ctx, s.ledger.Current(), trustfile.KnownRecords{})
+	reachable := r.pollServers(ctx, s.ledger.Current()).reachable
 	state := s.ledger.Current()
 	if hash, err := state.History.FindHeaderHash(first.Epoch); err == nil && hash == first.Hash() {
 		return RecoveryResult{File: file, IsStarted: true}, r.acceptFirstHeader(state)
 	}
-	if !file.HasAdminSignatures() {
+	if !file.HasAdminSignatures() && !file.First.Recovery.Record.UsesOperatorKeys {
 		return RecoveryResult{}, errors.New("the admins must sign first, since a server that has signed votes no more until the recovery starts")
 	}
 	own := s.buildPosition(state)
 	if own.IsVoter && own.Header == state.Header && certificate.HasAncestry(own.Header) {
 		file.AddAuthority(membership.NewRecoveryAuthority(state.Members))
 	}
-	file.Sign(r.key) // No result has the signature before the anchor is synced.
+	_ = file.Sign(r.key) // Only a voter's signature counts. No result has it before the anchor is synced.
 	if err := cmp.Or(checkSignable(state, own, file), checkReachableVoters(file, reachable)); err != nil {
 		return RecoveryResult{}, err
 	}
@@ -223,13 +262,11 @@ func checkSignable(state *ledger.State, own certificate.Position, file trustfile
 	return nil
 }
 
-// checkReachableVoters refuses a complete recovery that needs an operator's signature in place of a reachable voter.
+// checkReachableVoters refuses a recovery whose quorum needs an operator's signature in place of a reachable voter.
 // Only its own signature stops a voter, so those voters could go on confirming saves that the recovery loses.
 func checkReachableVoters(file trustfile.RecoveryFile, reachable []signing.PublicKey) error {
-	signers := map[signing.PublicKey]bool{}
-	for _, endorsement := range file.First.Recovery.Endorsements {
-		signers[endorsement.Signer] = true
-	}
+	authority, signers := membership.NewRecoveryAuthority(file.BaseMembers), trustfile.ListSigners(file.First)
+	hasQuorum := trustfile.CheckOperatorQuorum(authority, signers) == nil
 	var names []string
 	for _, operator := range file.BaseMembers.Operators {
 		if signers[operator.Key] && !signers[operator.Voter] && slices.Contains(reachable, operator.Voter) {
@@ -237,7 +274,7 @@ func checkReachableVoters(file trustfile.RecoveryFile, reachable []signing.Publi
 			delete(signers, operator.Key)
 		}
 	}
-	if file.CheckSignatures() == nil && membership.NewRecoveryAuthority(file.BaseMembers).CheckSigners(signers) != nil {
+	if hasQuorum && trustfile.CheckOperatorQuorum(authority, signers) != nil {
 		return fmt.Errorf("an operator's key signs only for a voter that is gone, and those of operators %q are running; run `mirrormesh recover sign` beside them", names)
 	}
 	return nil

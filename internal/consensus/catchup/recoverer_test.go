@@ -3,6 +3,7 @@ package catchup
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,19 +16,30 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func (s server) newRecoverer() Recoverer {
 	return NewRecoverer(s.Service, s.ledger.Archive.FindServerKey(s.self))
 }
 
-// draftRecovery returns the draft of s, signed by the admin, after its passage through a file.
+func signWithKeys(t *testing.T, file *trustfile.RecoveryFile, keys ...signing.PrivateKey) {
+	t.Helper()
+	for _, key := range keys {
+		if err := file.Sign(key); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// draftRecovery returns the draft of s, signed by the admin unless that signs last, after its passage through a file.
 func (s server) draftRecovery(t *testing.T, request DraftRequest) (trustfile.RecoveryFile, []string) {
 	t.Helper()
 	draft, err := s.newRecoverer().Draft(t.Context(), request)
-	if err != nil || !draft.File.Sign(s.ledger.Archive.AdminKey) {
-		t.Fatalf("Draft = %v, or the admin's signature does not count", err)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !draft.File.First.Recovery.Record.UsesOperatorKeys {
+		signWithKeys(t, &draft.File, s.ledger.Archive.AdminKey)
 	}
 	path := filepath.Join(t.TempDir(), "recovery.json")
 	if err := draft.File.Save(path); err != nil {
@@ -95,14 +107,18 @@ func TestOperatorsKeySignsOnlyForAVoterThatIsGone(t *testing.T) {
 	source.Advance()
 	voter, running := joinServer(t, mesh, 0, source, nil), joinServer(t, mesh, 1, source.Fork(), nil)
 	file, _ := voter.draftRecovery(t, DraftRequest{})
-	file.Sign(archive.OperatorKeys[1])
-	file.Sign(archive.OperatorKeys[2])
+	signWithKeys(t, &file, archive.OperatorKeys[1:3]...)
 	if _, err := voter.newRecoverer().Sign(t.Context(), file); err == nil || !strings.Contains(err.Error(), "operator-1") || voter.CheckHalted() != nil {
 		t.Fatalf("Sign = %v and CheckHalted = %v, expected a refusal that names the running voter's operator", err, voter.CheckHalted())
 	}
 	mesh.Leave(running.self)
-	if result, err := voter.newRecoverer().Sign(t.Context(), file); err != nil || !result.IsStarted {
-		t.Errorf("Sign = %v with isStarted=%t once the voter is gone, expected a start", err, result.IsStarted)
+	result, err := voter.newRecoverer().Sign(t.Context(), file)
+	if err != nil || result.IsStarted {
+		t.Fatalf("Sign = %v with isStarted=%t once the voter is gone, expected a signature and no start", err, result.IsStarted)
+	}
+	signWithKeys(t, &result.File, archive.AdminKey)
+	if result, err := voter.newRecoverer().Sign(t.Context(), result.File); err != nil || !result.IsStarted {
+		t.Errorf("Sign = %v with isStarted=%t after the admin, expected a start", err, result.IsStarted)
 	}
 }
 
@@ -117,8 +133,7 @@ func TestSignerFetchesTheBaseAndAnyLaterEpochFirst(t *testing.T) {
 		advanceEpochs(lost, 3)
 		signer.moveAnchor(t, lost)
 		file, _ := joinMirror(t, mesh, 0, source).draftRecovery(t, DraftRequest{})
-		file.Sign(archive.OperatorKeys[2])
-		file.Sign(archive.OperatorKeys[3])
+		signWithKeys(t, &file, archive.OperatorKeys[0], archive.OperatorKeys[2], archive.OperatorKeys[3], archive.AdminKey)
 		if hasLaterEpoch {
 			source.Advance()
 		}
@@ -142,6 +157,8 @@ func TestRefusedRecoveryStopsNoVoter(t *testing.T) {
 	if _, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{RemovedServers: []string{"unknown"}}); err == nil {
 		t.Error("Draft = nil for an unknown server, expected an error")
 	}
+	joinServer(t, mesh, 2, source.Fork(), nil) // With a quorum, the admins sign first.
+	joinServer(t, mesh, 3, source.Fork(), nil)
 	unsigned, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{})
 	if err != nil {
 		t.Fatal(err)
@@ -235,7 +252,7 @@ func TestAcceptanceMakesAServerIntactOnceAndOnlyAtTheFirstHeader(t *testing.T) {
 }
 
 // The forger has the admin key and the voters' keys of epoch 1. A rotation has replaced the admin key since.
-func TestKnownIssueFormerKeysBlockTheDraftOfARecovery(t *testing.T) {
+func TestDraftIgnoresOnlyTheForgedRecordOfARemovedServer(t *testing.T) {
 	t.Parallel()
 	original, mesh := ledgertest.Open(t, archive), newMesh(t)
 	original.Advance()
@@ -243,26 +260,61 @@ func TestKnownIssueFormerKeysBlockTheDraftOfARecovery(t *testing.T) {
 	forged.Recover(certificate.Record{Generation: membership.MaxGeneration})
 	rotateAdminKey(original)
 	voter, forger := joinServer(t, mesh, 0, original, nil), joinMirror(t, mesh, 1, forged)
-	_, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{RemovedServers: []string{forger.self.String()}})
-	knownissue.ExpectFailure(t, err == nil, "Draft = %v", err)
-	mesh.Leave(forger.self)
-	if _, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{}); err != nil {
-		t.Errorf("Draft = %v once the forger is unreachable, expected nil", err)
+	if _, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{}); err == nil || !strings.Contains(err.Error(), "--remove") {
+		t.Errorf("Draft = %v, expected an error that names --remove", err)
+	}
+	if file, _ := voter.draftRecovery(t, DraftRequest{RemovedServers: []string{forger.self.String()}}); file.First.Recovery.Record.Generation != 1 {
+		t.Errorf("record=%+v, expected generation 1", file.First.Recovery.Record)
+	}
+
+	lost, recovered := createRecovery(t, archive)
+	mesh = newMesh(t)
+	voter, holder := joinServer(t, mesh, 0, lost, nil), joinMirror(t, mesh, 1, recovered)
+	if file, _ := voter.draftRecovery(t, DraftRequest{RemovedServers: []string{holder.self.String()}}); !file.First.Recovery.Record.Supersedes(recovered.Current().Header.RecordHash) {
+		t.Errorf("record=%+v, expected it to supersede the authorized record of the removed server", file.First.Recovery.Record)
 	}
 }
 
-// An operator's key stops no voter, so the archive can go on beside a record that one more signature completes.
-func TestLimitUnfinishedRecoveryCanBeCompletedLater(t *testing.T) {
+// An operator's key stops no voter, so the archive can go on. Whatever the correct keys have signed by then, in any
+// order and in any copy of the file, the signature of a lying voter must not complete it.
+func TestNoVoterCompletesAnUnfinishedRecovery(t *testing.T) {
+	t.Parallel()
+	source, mesh := ledgertest.Open(t, archive), newMesh(t)
+	source.Advance()
+	voter, liar := joinServer(t, mesh, 0, source, nil), joinServer(t, mesh, 3, source.Fork(), nil)
+	joinServer(t, mesh, 1, source.Fork(), nil)
+	keys := []signing.PrivateKey{archive.AdminKey, archive.OperatorKeys[1], archive.OperatorKeys[2]}
+	for _, usesOperatorKeys := range []bool{false, true} {
+		draft, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{UsesOperatorKeys: usesOperatorKeys})
+		if err != nil {
+			t.Fatal(err)
+		}
+		accepted := []signing.PrivateKey{archive.FindServerKey(liar.self)}
+		for start := range keys {
+			file := draft.File
+			for _, key := range slices.Concat(keys[start:], keys[:start]) {
+				if file.Sign(key) == nil {
+					accepted = append(accepted, key)
+				}
+			}
+		}
+		draft.File.First = certificate.EndorseRecovery(archive.ID, draft.File.First, accepted...)
+		if err := draft.File.CheckSignatures(); !errors.Is(err, membership.ErrUnauthorized) || len(accepted) == 1 {
+			t.Errorf("usesOperatorKeys=%t: CheckSignatures = %v after signatureCount=%d, expected ErrUnauthorized", usesOperatorKeys, err, len(accepted))
+		}
+	}
+}
+
+// The admins have completed the recovery, and the voters for which operators signed have not heard of it.
+func TestCompleteRecoveryThatStartsLateDiscardsNoSave(t *testing.T) {
 	t.Parallel()
 	original, mesh := ledgertest.Open(t, archive), newMesh(t)
 	original.Advance()
 	completed, voter := original.Fork(), joinServer(t, mesh, 0, original, nil)
 	file, _ := voter.draftRecovery(t, DraftRequest{})
-	file.Sign(archive.OperatorKeys[1])
-	file.Sign(archive.OperatorKeys[2])
 	publishFiles(original, "later", 1)
 	liar := joinServer(t, mesh, 3, completed, nil)
-	file.Sign(archive.FindServerKey(liar.self))
+	signWithKeys(t, &file, archive.OperatorKeys[1], archive.OperatorKeys[2], archive.FindServerKey(liar.self), archive.AdminKey)
 	if err := completed.Current().History.StartGeneration(t.Context(), file.First, file.Members); err != nil {
 		t.Fatal(err)
 	}

@@ -3,6 +3,7 @@ package trustfile
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
@@ -18,6 +19,9 @@ const (
 	MaxRecoveryFileBytes = maxFileBytes
 )
 
+// ErrAdminsSignLast means that an admin's key may sign a recovery only once a quorum of the operators has.
+var ErrAdminsSignLast = errors.New("the admins sign last in a recovery with operators' keys")
+
 // RecoveryFile is a recovery with the signatures collected so far, and all that a signer needs to check it offline.
 // First and Members are derived from a base that is verified from the genesis.
 type RecoveryFile struct {
@@ -31,16 +35,17 @@ type RecoveryFile struct {
 }
 
 type recoveryDocument struct {
-	Format         string                   `json:"format"`
-	Generation     uint64                   `json:"generation"`
-	Superseded     []signing.Hash           `json:"superseded_records"`
-	RemovedServers []signing.PublicKey      `json:"removed_servers"`
-	AncestorRoot   signing.Hash             `json:"ancestor_root"`
-	Endorsements   []membership.Endorsement `json:"endorsements"`
-	Authorities    []byte                   `json:"authorities"`
-	Genesis        []byte                   `json:"genesis"`
-	BaseChain      []byte                   `json:"base_chain"`
-	BaseMembers    []byte                   `json:"base_members"`
+	Format           string                   `json:"format"`
+	Generation       uint64                   `json:"generation"`
+	Superseded       []signing.Hash           `json:"superseded_records"`
+	RemovedServers   []signing.PublicKey      `json:"removed_servers"`
+	UsesOperatorKeys bool                     `json:"uses_operator_keys,omitempty"`
+	AncestorRoot     signing.Hash             `json:"ancestor_root"`
+	Endorsements     []membership.Endorsement `json:"endorsements"`
+	Authorities      []byte                   `json:"authorities"`
+	Genesis          []byte                   `json:"genesis"`
+	BaseChain        []byte                   `json:"base_chain"`
+	BaseMembers      []byte                   `json:"base_members"`
 }
 
 // MarshalJSON implements [json.Marshaler].
@@ -48,7 +53,7 @@ func (f RecoveryFile) MarshalJSON() ([]byte, error) {
 	recovery := f.First.Recovery
 	return json.Marshal(recoveryDocument{
 		Format: recoveryFormat, Generation: recovery.Record.Generation, Superseded: recovery.Record.Superseded, RemovedServers: recovery.Record.RemovedServers,
-		AncestorRoot: f.First.Certificate.Header.AncestorRoot, Endorsements: recovery.Endorsements, Authorities: signing.Encode(recovery.Authorities),
+		UsesOperatorKeys: recovery.Record.UsesOperatorKeys, AncestorRoot: f.First.Certificate.Header.AncestorRoot, Endorsements: recovery.Endorsements, Authorities: signing.Encode(recovery.Authorities),
 		Genesis: signing.Encode(f.Genesis), BaseChain: signing.Encode(f.BaseChain), BaseMembers: signing.Encode(f.BaseMembers),
 	})
 }
@@ -87,7 +92,7 @@ func (d recoveryDocument) verify() (RecoveryFile, error) {
 		return RecoveryFile{}, err
 	}
 	file := RecoveryFile{Genesis: genesis, BaseChain: verified.Chain, BaseMembers: members}
-	record := certificate.Record{Generation: d.Generation, BaseHash: verified.Checkpoint.Header.Hash(), Superseded: d.Superseded, RemovedServers: d.RemovedServers}
+	record := certificate.Record{Generation: d.Generation, BaseHash: verified.Checkpoint.Header.Hash(), Superseded: d.Superseded, RemovedServers: d.RemovedServers, UsesOperatorKeys: d.UsesOperatorKeys}
 	file.First, file.Members, err = certificate.DraftRecovery(record, verified.Chain.Latest, file.BaseMembers, d.AncestorRoot)
 	if err != nil {
 		return RecoveryFile{}, err
@@ -127,12 +132,43 @@ func (f *RecoveryFile) AddAuthority(authority membership.RecoveryAuthority) {
 	}
 }
 
-// Sign adds the signature of key, and reports whether that key counts in any authority. It adds none that does not.
-func (f *RecoveryFile) Sign(key signing.PrivateKey) bool {
-	hasKey := func(authority membership.RecoveryAuthority) bool { return authority.HasKey(key.Public()) }
-	if !hasKey(membership.NewRecoveryAuthority(f.BaseMembers)) && !slices.ContainsFunc(f.First.Recovery.Authorities, hasKey) {
-		return false
+// Sign adds the signature of key, unless it counts in no authority or would let others complete the recovery later.
+// A voter that signs votes no more, so the archive cannot go on beside a quorum of such signatures. An operator's key
+// stops no voter, so it signs only a record whose admins sign last.
+func (f *RecoveryFile) Sign(key signing.PrivateKey) error {
+	var isAdmin, isOperator, isVoter bool
+	base := membership.NewRecoveryAuthority(f.BaseMembers)
+	for _, authority := range append([]membership.RecoveryAuthority{base}, f.First.Recovery.Authorities...) {
+		isAdmin = isAdmin || slices.Contains(authority.Admins, key.Public())
+		isOperator = isOperator || slices.Contains(authority.OperatorKeys, key.Public())
+		isVoter = isVoter || slices.Contains(authority.Voters, key.Public())
 	}
-	f.First = certificate.EndorseRecovery(f.Genesis.ArchiveID(), f.First, key)
-	return true
+	signed := certificate.EndorseRecovery(f.Genesis.ArchiveID(), f.First, key)
+	switch usesOperatorKeys := signed.Recovery.Record.UsesOperatorKeys; {
+	case !isAdmin && !isOperator && !isVoter:
+		return fmt.Errorf("it is not the key of an admin or of a voter's operator in epoch=%d", f.BaseChain.Latest.Header.Epoch)
+	case isOperator && !usesOperatorKeys:
+		return errors.New("a quorum of the voters was running at the draft, so they sign themselves; to use an operator's key, draft the recovery again with --operator-keys")
+	case isAdmin && usesOperatorKeys:
+		if err := CheckOperatorQuorum(base, ListSigners(signed)); err != nil {
+			return fmt.Errorf("%w: %w", ErrAdminsSignLast, err)
+		}
+	}
+	f.First = signed
+	return nil
+}
+
+// ListSigners returns the keys that have signed first, the transition of a [RecoveryFile].
+func ListSigners(first certificate.Transition) map[signing.PublicKey]bool {
+	signers := map[signing.PublicKey]bool{}
+	for _, endorsement := range first.Recovery.Endorsements {
+		signers[endorsement.Signer] = true
+	}
+	return signers
+}
+
+// CheckOperatorQuorum returns nil if signers lacks at most the admins of authority.
+func CheckOperatorQuorum(authority membership.RecoveryAuthority, signers map[signing.PublicKey]bool) error {
+	authority.AdminThreshold = 0
+	return authority.CheckSigners(signers)
 }

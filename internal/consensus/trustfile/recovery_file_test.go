@@ -18,9 +18,9 @@ import (
 func newRecoveryFile(t testing.TB) RecoveryFile {
 	founded := membershiptest.New(1, 2)
 	base := ledgertest.Open(t, founded).Advance()
-	first, members, err := base.History.DraftRecovery(certificate.Record{Generation: 1})
+	first, members, err := base.History.DraftRecovery(certificate.Record{Generation: 1, UsesOperatorKeys: true})
 	file := RecoveryFile{Genesis: founded.Genesis, BaseChain: certificate.Chain{Latest: base.Certificate}, BaseMembers: base.Members, First: first, Members: members}
-	if err != nil || !file.Sign(founded.AdminKey) || !file.Sign(founded.OperatorKeys[0]) || file.Sign(founded.PublisherKey) {
+	if err != nil || file.Sign(founded.OperatorKeys[0]) != nil || file.Sign(founded.AdminKey) != nil || file.Sign(founded.PublisherKey) == nil {
 		t.Fatalf("DraftRecovery = %v, or the wrong keys count", err)
 	}
 	return file
@@ -34,6 +34,7 @@ func TestEditedRecoveryFileIsRefused(t *testing.T) {
 		strings.Replace(text, `"generation": 1`, `"generation": 2`, 1):                                                                 false,
 		strings.Replace(text, `"generation": 1`, `"generation": 0`, 1):                                                                 false,
 		strings.Replace(text, `"removed_servers": null`, fmt.Sprintf(`"removed_servers": [%q]`, file.Members.Servers[1].Key), 1) + " ": false,
+		strings.Replace(text, `"uses_operator_keys": true`, `"uses_operator_keys": false`, 1):                                          false,
 		text[:len(text)/2]: false,
 	} {
 		path := filepath.Join(t.TempDir(), "recovery.json")

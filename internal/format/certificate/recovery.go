@@ -18,6 +18,9 @@ type Record struct {
 	// Superseded lists the hashes of the earlier records whose histories this one replaces.
 	Superseded     []signing.Hash      `cbor:"3,keyasint,omitempty"`
 	RemovedServers []signing.PublicKey `cbor:"4,keyasint,omitempty"`
+	// UsesOperatorKeys sets the order of the signatures, and binds only the signers. With it the admins sign last.
+	// Without it they sign first, and no operator's key signs.
+	UsesOperatorKeys bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Hash returns the value of [Header.RecordHash] in the generation of r.

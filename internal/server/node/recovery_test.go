@@ -94,7 +94,7 @@ func TestBackupOfARunningServerIsServedAfterTheArchiveFileWasRenewed(t *testing.
 	recoverer := catchup.NewRecoverer(n.services.Load().Catchup, n.key)
 	draft, err := recoverer.Draft(t.Context(), catchup.DraftRequest{})
 	m.require(err)
-	draft.File.Sign(soleArchive.AdminKey)
+	m.require(draft.File.Sign(soleArchive.AdminKey))
 	_, err = recoverer.Sign(t.Context(), draft.File)
 	m.require(err)
 	n.requireRecovery(membership.EpochsPerGeneration)
