@@ -17,7 +17,7 @@ func TestVerifyReadsAChainWithRecoveries(t *testing.T) {
 	for name, archive := range map[string]membershiptest.Archive{"valid-recovery": membershiptest.New(4, 8), "valid-recovery-from-format-2": membershiptest.NewFormat2(4, 8)} {
 		file := buildVersionedFile(t, archive, func(ledger *ledgertest.Ledger) {
 			ledger.Recover(certificate.Record{Generation: 1, RemovedServers: ledger.Current().Voters[3:]})
-			ledger.Recover(certificate.Record{Generation: 3})
+			ledger.Recover(certificate.Record{Generation: 3, UsesOperatorKeys: true})
 			ledger.Advance()
 		})
 		golden.Check(t, "../../../testdata/vectors/certificate/"+name+".json", textfile.EncodeJSON(file))
