@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 )
 
 // InternalText replaces the text of an error that is not public.
@@ -20,6 +21,17 @@ func (m *marked) Unwrap() error { return m.error }
 
 // Errorf is [fmt.Errorf] for an error whose whole text, with that of any error among the arguments, is public.
 func Errorf(format string, arguments ...any) error { return &marked{fmt.Errorf(format, arguments...)} }
+
+// DescribeSystemError returns the text of the system call's error that err wraps, without the path or address of that call.
+func DescribeSystemError(err error) string {
+	if number, ok := errors.AsType[syscall.Errno](err); ok {
+		return number.Error()
+	}
+	if public, ok := errors.AsType[*marked](err); ok {
+		return public.Error()
+	}
+	return InternalText
+}
 
 // Describe returns the text of the outermost public error that err wraps. If there is none, it logs err.
 func Describe(err error, logger *slog.Logger) string {

@@ -2,11 +2,11 @@ package voter
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -22,7 +22,7 @@ const (
 	maxStepCheckCount = 7
 )
 
-var errLoopBlocked = errors.New("an access to the data directory has not returned; its disk is full or hangs")
+var errLoopBlocked = publicerror.Errorf("an access to the data directory has not returned; its disk is full or hangs")
 
 // diskFailures holds the servers that run, but report that they cannot vote. It has at most one entry for each member.
 type diskFailures struct {

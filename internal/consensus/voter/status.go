@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -92,7 +93,7 @@ func (s *Service) Status() Status {
 		status.Epoch, status.Phase, status.IsStarting = state.Header.Epoch+1, epoch.PhaseRestarting, true
 		status.Explanation = "this server has restarted and votes once it has the newest epoch, and as the only voter at most half an epoch interval later"
 	case saveError != nil:
-		status.IsStalled, status.Explanation = true, "this server cannot save its voting state: "+saveError.Error()
+		status.IsStalled, status.Explanation = true, "this server cannot save its voting state: "+publicerror.DescribeSystemError(saveError)
 	case historyError != nil:
 		status.IsStalled, status.Explanation = true, historyError.Error()
 	case status.Phase == epoch.PhaseIncomplete:

@@ -9,7 +9,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -177,13 +176,15 @@ type statusError struct {
 }
 
 func newStatusError(status int, format string, arguments ...any) error {
-	return &statusError{status, fmt.Errorf(format, arguments...)}
+	return &statusError{status, publicerror.Errorf(format, arguments...)}
 }
 
 // classifyError returns the status and the public text of err.
 func (h *Handler) classifyError(pattern string, err error) (int, string) {
-	if known, ok := errors.AsType[*statusError](err); ok {
+	if known, ok := errors.AsType[*statusError](err); ok && known.status < http.StatusInternalServerError {
 		return known.status, known.Error()
+	} else if ok {
+		return known.status, publicerror.Describe(known.error, h.config.Logger)
 	}
 	if errors.Is(err, ledger.ErrClosed) || errors.Is(err, context.Canceled) {
 		return http.StatusServiceUnavailable, "the server is stopping"

@@ -14,12 +14,14 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -93,7 +95,7 @@ type uploadError struct {
 }
 
 func newUploadError(status int, format string, arguments ...any) error {
-	return uploadError{status, fmt.Errorf(format, arguments...)}
+	return uploadError{status, publicerror.Errorf(format, arguments...)}
 }
 
 // ServeHTTP streams the request body.
@@ -112,15 +114,15 @@ func (r *Receiver) ServeHTTP(response http.ResponseWriter, request *http.Request
 	result, err := r.receiveUpload(request.Context(), request.URL.Query(), &uploadBody{source: request.Body, controller: controller})
 	_ = controller.SetWriteDeadline(time.Now().Add(uploadProgressTimeout)) // Not every server has deadlines.
 	if err != nil {
-		status := getUploadStatus(err)
+		status, message := getUploadStatus(err), err.Error()
 		if status == http.StatusServiceUnavailable {
 			response.Header().Set("Retry-After", "1")
-			if !errors.Is(err, context.Canceled) {
-				r.config.Logger.Warn("storage task failed", "task", "receive upload", "error", err)
-			}
+			message = publicerror.Describe(err, r.config.Logger)
+		} else if errors.As(err, new(syscall.Errno)) { // The text of a full disk's error names a local path.
+			message = publicerror.DescribeSystemError(err)
 		}
 		r.refusedUploads.Inc()
-		http.Error(response, err.Error(), status)
+		http.Error(response, message, status)
 		return
 	}
 	response.Header().Set("Content-Type", "application/cbor")
