@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Measures reads: the emulated reference network beside an nginx redirector, a mesh on plain loopback,
-# one server beside nginx, Caddy and Kubo, verification, and the reader's commands beside rclone.
-# The defaults need Linux, 32 cores and 64 GB of memory.
+# Measures reads: the emulated reference network beside an nginx redirector, whole data sets on it beside rsync and rclone,
+# a mesh on plain loopback, one server beside nginx, Caddy and Kubo, verification, and the reader's commands beside rclone.
+# The defaults need Linux, root, 32 cores and 64 GB of memory.
 #
 # Override a setting in the environment or on make's command line. For a small machine:
 #
@@ -9,7 +9,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-: "${PARTS:=wide_area mesh serving verification commands}"
+: "${PARTS:=wide_area data_sets mesh serving verification commands}"
 # WIDE_AREA_RATE=1 is the reference load, 2.2 GB/s at 60 servers. Check the report's CPU figures before trusting it.
 : "${WIDE_AREA_SERVERS:=60}" "${WIDE_AREA_RATE:=0.2}" "${WIDE_AREA_DURATION:=120s}" "${WIDE_AREA_FLAGS:=}"
 : "${OPERATORS:=15}" "${SERVERS:=60}" "${CASES:=all}" "${RATE:=20000}" "${FILES:=20000}"
@@ -17,8 +17,8 @@ cd "$(dirname "$0")/.."
 # mirrormesh uses reno on loopback, so the peers get it too, in a network namespace. If that is not
 # permitted, CONGESTION= keeps the system's default, which may be unfair to them.
 : "${CONGESTION=reno}"
-# Further flags of `mirrormesh-testnet benchmark` and of benchmarks/serving.
-: "${MESH_FLAGS:=}" "${SERVING_FLAGS:=}"
+# Further flags of `mirrormesh-testnet benchmark`, of benchmarks/serving and of benchmarks/data-sets.sh.
+: "${MESH_FLAGS:=}" "${SERVING_FLAGS:=}" "${DATA_SET_FLAGS:=}"
 # All data goes under TMPDIR. The cold case reads a disk only if TMPDIR is on one.
 export TMPDIR=${TMPDIR:-/tmp} PATH=$PATH:/usr/sbin
 
@@ -26,12 +26,14 @@ declare -A program_sources=(
 	[nginx]="apt install nginx-light" [wrk]="apt install wrk" [curl]="apt install curl"
 	[hyperfine]="apt install hyperfine" [python3]="apt install python3" [/usr/bin/time]="apt install time"
 	[taskset]="apt install util-linux" [unshare]="apt install util-linux" [ip]="apt install iproute2" [pgrep]="apt install procps"
+	[nsenter]="apt install util-linux" [rsync]="apt install rsync"
 	[caddy]="micromamba install -c conda-forge caddy, or https://caddyserver.com/download"
 	[ipfs]="micromamba install -c conda-forge kubo, or https://dist.ipfs.tech/#kubo"
 	[rclone]="micromamba install -c conda-forge rclone, or https://rclone.org/downloads/"
 )
 declare -A part_programs=(
 	[wide_area]="nginx" [mesh]="" [verification]=""
+	[data_sets]="nginx rsync rclone curl nsenter /usr/bin/time"
 	[serving]="nginx caddy ipfs wrk curl taskset pgrep /usr/bin/time ${CONGESTION:+unshare ip}"
 	[commands]="nginx rclone hyperfine python3 /usr/bin/time"
 )
@@ -68,6 +70,14 @@ measure_wide_area() (
 		done
 	done
 )
+
+# Each repetition has a new mesh with new data, since a publish leaves seven copies in memory.
+# shellcheck disable=SC2086 # DATA_SET_FLAGS is a list.
+measure_data_sets() {
+	for _ in $(seq "$REPEATS"); do
+		benchmarks/data-sets.sh --cases control,get,rsync,rclone,publish $DATA_SET_FLAGS || return
+	done
+}
 
 # shellcheck disable=SC2086 # MESH_FLAGS is a list.
 measure_mesh() {

@@ -31,7 +31,7 @@ func newWideAreaCommand() *cobra.Command {
   mirrormesh-testnet wide-area run --dir /tmp/mesh --seed 1 --rate 0.2 --output run-1
   mirrormesh-testnet down --dir /tmp/mesh`,
 	}
-	group.AddCommand(newPlanCommand(), newNamespacesCommand(), newCatalogCommand(), newWideAreaUpCommand(), newRestartCommand(), newRunCommand(), newWideAreaReportCommand())
+	group.AddCommand(newPlanCommand(), newNamespacesCommand(), newCatalogCommand(), newWideAreaUpCommand(), newRestartCommand(), newRunCommand(), newTransferCommand(), newWideAreaReportCommand())
 	return group
 }
 
@@ -88,6 +88,7 @@ func newNamespacesCommand() *cobra.Command {
 	var options widearea.Options
 	completeOptions := addMeshFlags(command.Flags(), &options)
 	mtu := command.Flags().Int("mtu", 1500, "largest packet in bytes")
+	meshDirectory := command.Flags().String("transfer-machines", "", "add the machines that transfer needs, and link to every namespace in this `DIRECTORY`")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if err := completeOptions(); err != nil {
 			return err
@@ -96,7 +97,7 @@ func newNamespacesCommand() *cobra.Command {
 		if err != nil {
 			return usageError{err}
 		}
-		return widearea.RunInNamespaces(command.Context(), machines, *mtu, arguments, command.OutOrStdout(), command.ErrOrStderr())
+		return widearea.RunInNamespaces(command.Context(), machines, *mtu, *meshDirectory, arguments, command.OutOrStdout(), command.ErrOrStderr())
 	}
 	return command
 }
@@ -122,6 +123,7 @@ func newCatalogCommand() *cobra.Command {
 		},
 	}
 	command.Flags().Uint64Var(&files.Seed, "file-seed", 1, "seed of the files")
+	addDataSetsFlag(command.Flags(), &files.DataSets, "data sets to hash too")
 	command.Flags().IntVar(&files.FileCount, "files", 120_000, "number of files; the catalog serves any smaller mesh too")
 	return command
 }
@@ -140,6 +142,7 @@ func newWideAreaUpCommand() *cobra.Command {
 	flags.Uint64Var(&options.Files.Seed, "file-seed", 1, "seed of the files")
 	flags.IntVar(&options.Files.FileCount, "files", 0, "number of files that are read; 0 is 200 for each server")
 	flags.IntVar(&options.Files.EntryCount, "entries", 0, "number of manifest entries, if tiny files are to fill it up")
+	addDataSetsFlag(flags, &options.Files.DataSets, "data sets that the servers hold too")
 	flags.StringVar(&options.CatalogPath, "catalog", "", "`FILE` that catalog wrote; without it this machine hashes every file")
 	flags.StringVar(&options.SharedObjectDirectory, "shared-objects", "", "`DIRECTORY` that keeps the generated files for machines on one file system")
 	replace := flags.Bool("replace", false, "first stop and delete the mesh that this command created in the directory")

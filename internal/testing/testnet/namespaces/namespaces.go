@@ -24,7 +24,8 @@ import (
 // Machine is one namespace.
 type Machine struct {
 	// Address is in 10.0.0.0/8.
-	Address               netip.Addr
+	Address netip.Addr
+	// LinkMbit is 0 for a link without a limit.
 	RegionIndex, LinkMbit int
 }
 
@@ -42,7 +43,8 @@ type network struct {
 }
 
 // Run runs the result of newCommand on each machine, and returns when all have ended. The first
-// failure cancels the context of the others. It needs the capabilities of root.
+// failure cancels the context of the others. newCommand is called on a thread in the machine's
+// namespace, which lasts as long as the command. Run needs the capabilities of root.
 func Run(ctx context.Context, machines []Machine, mtu int, newCommand func(ctx context.Context, machineIndex int) *exec.Cmd) error {
 	commands, ctx := errgroup.WithContext(ctx)
 	n := startNetwork(ctx, machines)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,14 +31,36 @@ type Files struct {
 	// FileCount files are read. They are spread evenly among EntryCount entries, of which the others are tiny.
 	FileCount  int `json:"file_count"`
 	EntryCount int `json:"entry_count"`
+	// DataSets are further directories, which [Mesh.MeasureTransfers] downloads.
+	DataSets []dataset.Specification `json:"data_sets,omitempty"`
 }
 
-// Validate checks that both counts are in their ranges.
+// Validate checks that both counts are in their ranges, and that the data sets are valid and distinct.
 func (f Files) Validate() error {
 	if f.FileCount < 1 || f.FileCount > f.EntryCount || f.EntryCount > maxEntryCount {
 		return fmt.Errorf("files=%d must be from 1 to entries=%d, which must be at most %d", f.FileCount, f.EntryCount, maxEntryCount)
 	}
+	for index, dataSet := range f.DataSets {
+		if slices.Contains(f.DataSets[:index], dataSet) {
+			return fmt.Errorf("data-sets has %q twice", dataSet)
+		}
+		if err := dataSet.Validate(); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// listFiles returns the entries in the order of their indexes, followed by the files of the data sets.
+func (f Files) listFiles() []dataset.File {
+	files := make([]dataset.File, f.EntryCount)
+	for index := range files {
+		files[index] = f.describeFile(index)
+	}
+	for _, dataSet := range f.DataSets {
+		files = append(files, dataSet.Plan(f.Seed, dataSet.Name())...)
+	}
+	return files
 }
 
 // describeFile returns an entry. Those below FileCount are the ones that are read, and do not depend on the counts.
@@ -56,19 +79,22 @@ func (f Files) describeFile(index int) dataset.File {
 type catalog struct {
 	Seed    uint64
 	Objects []content.Object
+	// DataSetObjects holds the hashes of all files of DataSets.
+	DataSets       []dataset.Specification
+	DataSetObjects []content.Object
 }
 
-// WriteCatalog hashes the files that are read, and writes a catalog to path.
+// WriteCatalog hashes the files that are read and the data sets, and writes a catalog to path.
 func (f Files) WriteCatalog(path string) error {
 	f.EntryCount = f.FileCount
 	objects, err := f.describeObjects("")
 	if err != nil {
 		return err
 	}
-	return writeGobFile(path, catalog{f.Seed, objects})
+	return writeGobFile(path, catalog{f.Seed, objects[:f.FileCount], f.DataSets, objects[f.FileCount:]})
 }
 
-// describeObjects returns the object of each entry. It hashes those that the catalog at catalogPath, which may be empty, lacks.
+// describeObjects returns the object of each element of [Files.listFiles]. It hashes those that the catalog at catalogPath, which may be empty, lacks.
 func (f Files) describeObjects(catalogPath string) ([]content.Object, error) {
 	var known catalog
 	if catalogPath != "" {
@@ -79,12 +105,16 @@ func (f Files) describeObjects(catalogPath string) ([]content.Object, error) {
 			return nil, fmt.Errorf("catalog %s has file-seed=%d, expected %d", catalogPath, known.Seed, f.Seed)
 		}
 	}
-	objects := make([]content.Object, f.EntryCount)
+	files := f.listFiles()
+	objects := make([]content.Object, len(files))
 	knownCount := copy(objects[:f.FileCount], known.Objects)
+	if slices.Equal(known.DataSets, f.DataSets) {
+		copy(objects[f.EntryCount:], known.DataSetObjects)
+		files = files[:f.EntryCount]
+	}
 	return objects, runOnAllCores(func(worker, workerCount int) (err error) {
-		for index := knownCount + worker; index < len(objects) && err == nil; index += workerCount {
-			file := f.describeFile(index)
-			objects[index], err = content.Describe(file.NewReader(0, file.Size))
+		for index := knownCount + worker; index < len(files) && err == nil; index += workerCount {
+			objects[index], err = content.Describe(files[index].NewReader(0, files[index].Size))
 		}
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -45,15 +46,16 @@ func (m *Mesh) publishFiles(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, archiveClient.Close()) }()
 	publisher := m.newPublisher(archiveClient)
 	startTime := time.Now()
-	for first := 0; first < m.Files.EntryCount; first += filesPerPublish {
+	files := m.Files.listFiles()
+	for batch := range slices.Chunk(files, filesPerPublish) {
 		var sources []client.SourceFile
-		for index := first; index < min(first+filesPerPublish, m.Files.EntryCount); index++ {
-			sources = append(sources, newSourceFile(m.Files.describeFile(index)))
+		for _, file := range batch {
+			sources = append(sources, newSourceFile(file))
 		}
 		if _, err := publisher.Publish(ctx, sources, client.PublishOptions{}); err != nil {
-			return fmt.Errorf("publish %d files from index=%d: %w", len(sources), first, err)
+			return fmt.Errorf("publish %d files from path=%s: %w", len(sources), batch[0].Path, err)
 		}
 	}
-	m.logProgress("published %d files in %.1f s", m.Files.EntryCount, time.Since(startTime).Seconds())
+	m.logProgress("published %d files in %.1f s", len(files), time.Since(startTime).Seconds())
 	return nil
 }

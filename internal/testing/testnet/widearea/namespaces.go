@@ -2,11 +2,13 @@ package widearea
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -23,7 +25,10 @@ const (
 
 // RunInNamespaces runs arguments once for each of machines, in network namespaces with their links and
 // round trips. The variables HOSTS and HOST hold the addresses of all machines and of the own one.
-func RunInNamespaces(ctx context.Context, machines []Machine, mtu int, arguments []string, stdout, stderr io.Writer) error {
+//
+// If meshDirectory is not empty, the machines of [listTransferMachines] run arguments too, but are not in
+// HOSTS. Each machine then gets a symbolic link to its /proc directory, at [formatProcessPath].
+func RunInNamespaces(ctx context.Context, machines []Machine, mtu int, meshDirectory string, arguments []string, stdout, stderr io.Writer) error {
 	var emulated []namespaces.Machine
 	var hosts []string
 	for index, machine := range machines {
@@ -38,12 +43,34 @@ func RunInNamespaces(ctx context.Context, machines []Machine, mtu int, arguments
 		}
 		emulated, hosts = append(emulated, next), append(hosts, next.Address.String())
 	}
+	names := slices.Clone(hosts)
+	if meshDirectory != "" {
+		for _, machine := range listTransferMachines() {
+			emulated, names = append(emulated, machine.Machine), append(names, machine.name)
+		}
+	}
 	return namespaces.Run(ctx, emulated, mtu, func(ctx context.Context, index int) *exec.Cmd {
 		command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+		if meshDirectory != "" {
+			command.Err = errors.Join(command.Err, linkCurrentThread(formatProcessPath(meshDirectory, names[index])))
+		}
 		command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 		command.Stdout, command.Stderr = stdout, stderr
-		command.Env = append(os.Environ(), "HOSTS="+strings.Join(hosts, ","), "HOST="+hosts[index],
+		command.Env = append(os.Environ(), "HOSTS="+strings.Join(hosts, ","), "HOST="+emulated[index].Address.String(),
 			fmt.Sprint("GOMAXPROCS=", 1+emulated[index].LinkMbit/linkMbitPerCore))
 		return command
 	})
+}
+
+// formatProcessPath returns the symbolic link whose ns/net is the namespace of the machine name.
+func formatProcessPath(meshDirectory, name string) string {
+	return filepath.Join(meshDirectory, "machines", name)
+}
+
+func linkCurrentThread(path string) error {
+	thread, err := filepath.EvalSymlinks("/proc/thread-self")
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.Symlink(thread, path))
 }

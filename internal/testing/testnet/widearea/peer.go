@@ -72,15 +72,15 @@ func (r *run) startPeer(ctx context.Context) (stop func() error, err error) {
 		}
 		configuration += fmt.Sprintf("server { %s; %s }\n", listen, directives)
 	}
-	return startNginx(ctx, directory, configuration+"}\n")
+	return startNginx(ctx, exec.Command, directory, configuration+"}\n")
 }
 
-func startNginx(ctx context.Context, directory, configuration string) (stop func() error, err error) {
+func startNginx(ctx context.Context, newCommand func(string, ...string) *exec.Cmd, directory, configuration string) (stop func() error, err error) {
 	pidPath := filepath.Join(directory, "nginx.pid")
 	if err := errors.Join(os.RemoveAll(pidPath), os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(configuration), 0o644)); err != nil {
 		return nil, err
 	}
-	command := exec.Command("nginx", "-p", directory, "-c", "nginx.conf", "-e", "error.log")
+	command := newCommand("nginx", "-p", directory, "-c", "nginx.conf", "-e", "error.log")
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start the peer: %w", err)
 	}

@@ -93,8 +93,8 @@ func assignObjects(state testnet.State, archive trustfile.File, objects []conten
 
 func (m *Mesh) writeLedger(ctx context.Context, directory string, archive trustfile.File, objects []content.Object, publishTime time.Time) error {
 	entries := make([]manifest.Entry, len(objects))
-	for index, object := range objects {
-		entries[index] = manifest.Entry{Path: m.Files.describeFile(index).Path, AddedEpoch: 1, Object: object, ModifiedUnix: publishTime.Unix()}
+	for index, file := range m.Files.listFiles() {
+		entries[index] = manifest.Entry{Path: file.Path, AddedEpoch: 1, Object: objects[index], ModifiedUnix: publishTime.Unix()}
 	}
 	pages := manifest.PageSet{}
 	delta, err := manifest.Tree{Source: pages}.Update(entries)
@@ -136,6 +136,7 @@ func certifyFirstEpoch(state testnet.State, archive trustfile.File, delta manife
 
 // writeObjects adds the missing objects at indexes to the store in directory, which other processes may share.
 func (m *Mesh) writeObjects(directory string, objects []content.Object, indexes []int) (err error) {
+	files := m.Files.listFiles()
 	lock := flock.New(filepath.Clean(directory) + ".lock")
 	if err := errors.Join(os.MkdirAll(directory, 0o755), lock.Lock()); err != nil {
 		return err
@@ -151,7 +152,7 @@ func (m *Mesh) writeObjects(directory string, objects []content.Object, indexes 
 			if isStored, _ := store.Has(objects[indexes[position]]); isStored { // After an error, Add reports its own.
 				continue
 			}
-			file := m.Files.describeFile(indexes[position])
+			file := files[indexes[position]]
 			if err := batch.Add(objects[indexes[position]], file.NewReader(0, file.Size)); err != nil {
 				return fmt.Errorf("path=%s: %w", file.Path, err)
 			}

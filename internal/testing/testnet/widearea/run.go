@@ -27,6 +27,11 @@ const (
 	maxErrorBytes     = 600
 )
 
+// intervalFileName holds the [interval] in which the reads of a run start.
+const intervalFileName = "interval.gob"
+
+type interval struct{ Start, End time.Time }
+
 // run is one scenario on this machine.
 type run struct {
 	*Mesh
@@ -83,6 +88,7 @@ func (m *Mesh) Run(ctx context.Context, scenario Scenario, outputDirectory strin
 	}
 	r.startTime = releaseTime.Add(releaseDelay + faultLeadTime)
 	r.logProgress("reads of seed=%d start at %s", r.Seed, r.startTime.Format(time.TimeOnly))
+	result.addWarning(writeGobFile(filepath.Join(outputDirectory, intervalFileName), interval{r.startTime, r.startTime.Add(r.Duration)}))
 	r.measureLoad(ctx, &result, record)
 	_, results, err = r.waitAtBarrier(ctx, fmt.Sprint("results ", r.startTime.Unix()), arrivalTimeout, &result, nil)
 	if err != nil {
@@ -140,7 +146,7 @@ func (r *run) waitUntilSettled(ctx context.Context) error {
 
 func (r *run) waitForSampleHolders(ctx context.Context) error {
 	count := min(settleSampleCount, r.Files.FileCount)
-	objects, err := Files{r.Files.Seed, count, count}.describeObjects("")
+	objects, err := Files{Seed: r.Files.Seed, FileCount: count, EntryCount: count}.describeObjects("")
 	if err != nil {
 		return err
 	}

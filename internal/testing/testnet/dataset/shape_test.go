@@ -1,0 +1,54 @@
+package dataset
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestSpecificationGivesItsFileCountAndBytes(t *testing.T) {
+	for specification, expected := range map[Specification]struct{ fileCount, byteCount int64 }{
+		"large": {1, 1 << 30}, "large:0.25": {1, 1 << 28}, "mixed": {2900, 650e6}, "chunks": {37_000, 366e6}, "million:0.01": {10_000, 250e6},
+	} {
+		files, paths := specification.Plan(1, "data"), map[string]bool{}
+		for _, file := range files {
+			paths[file.Path] = true
+		}
+		roundingBytes := SumSizes(files) - expected.byteCount
+		if int64(len(paths)) != expected.fileCount || roundingBytes < 0 || roundingBytes > expected.fileCount {
+			t.Errorf("%s has pathCount=%d byteCount=%d, expected %+v", specification, len(paths), SumSizes(files), expected)
+		}
+	}
+	for _, specification := range []Specification{"", "huge", "mixed:", "mixed:0", "mixed:NaN", "mixed:101"} {
+		if specification.Validate() == nil {
+			t.Errorf("%q is valid, expected an error", specification)
+		}
+	}
+}
+
+func TestCompareFindsEveryDifference(t *testing.T) {
+	directory, files := t.TempDir(), Plan(1, "data", 1, FixedSize(2*comparisonBufferBytes))
+	if Compare(directory, files) == nil {
+		t.Error("a missing file passed")
+	}
+	if err := Write(directory, files); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(directory, files[0].Path)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	last := len(data) - 1
+	for name, contents := range map[string][]byte{
+		"equal": data, "shorter": data[:last], "longer": slices.Concat(data, []byte{0}), "changed": slices.Concat(data[:last], []byte{^data[last]}),
+	} {
+		if err := os.WriteFile(path, contents, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if err := Compare(directory, files); (err == nil) != (name == "equal") {
+			t.Errorf("contents=%s: err=%v", name, err)
+		}
+	}
+}
