@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 // ListAuditors yields the current auditors of server.
@@ -57,6 +58,22 @@ func (t *Tracker) wasFailedInPartition(r *record) bool {
 		}
 	}
 	return 2*count > t.policy.AuditorCount
+}
+
+// returnChallenge is a failed challenge that a server reported when it came back online. The server may have been an auditor
+// in a partition. Its verdict counts for nothing, and its samples need no check, since they are only asked.
+type returnChallenge struct {
+	auditor, operator int
+	verdict           attestation.Verdict
+	at                time.Time
+}
+
+// addReturnChallenge bounds the samples that liars can add to the audits of r in one pass lifetime.
+func (r *record) addReturnChallenge(added returnChallenge, policy *membership.Policy) {
+	r.returnChallenges = slices.DeleteFunc(r.returnChallenges, func(c returnChallenge) bool { return !isWithin(added.at, c.at, policy.PassLifetime, policy) })
+	if len(r.returnChallenges) < policy.AuditorCount && !slices.ContainsFunc(r.returnChallenges, func(c returnChallenge) bool { return c.operator == added.operator }) {
+		r.returnChallenges = append(r.returnChallenges, added)
+	}
 }
 
 // Majority describes the verdicts on which most of a server's current auditors agree.

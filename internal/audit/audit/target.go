@@ -61,7 +61,7 @@ func (t *Tracker) ListTargets(auditor int) []int {
 }
 
 // ListVerdicts yields current and recent auditors of server with the verdict in their latest attestations.
-// It yields only the latest such auditor of each operator.
+// It yields only the latest such auditor of each operator, and then the open challenges from the other side of a partition.
 func (t *Tracker) ListVerdicts(server int) iter.Seq2[int, *attestation.Verdict] {
 	return func(yield func(int, *attestation.Verdict) bool) {
 		operators := make([]int, 0, maxSlotCount)
@@ -72,6 +72,13 @@ func (t *Tracker) ListVerdicts(server int) iter.Seq2[int, *attestation.Verdict] 
 			}
 			operators = append(operators, s.operator)
 			if !yield(s.auditor, verdict) {
+				return
+			}
+		}
+		for _, c := range t.records[server].returnChallenges {
+			// The samples may be of files that only the server's own attestation after the partition claims.
+			isDue := isWithin(t.updatedAt, c.at, t.policy.PassLifetime, &t.policy) && t.isOnline(&t.records[server], t.updatedAt)
+			if isDue && !slices.Contains(operators, t.records[c.auditor].status.AuditingOperator()) && !yield(c.auditor, &c.verdict) {
 				return
 			}
 		}

@@ -35,6 +35,8 @@ type record struct {
 	outsourcingVerdictAt time.Time
 	// returnAccusations holds, by operator, when a server came back online with a verdict on a violation.
 	returnAccusations map[int]time.Time
+	// returnChallenges holds the open challenges with which servers came back online, at most one for each of AuditorCount operators.
+	returnChallenges []returnChallenge
 
 	// priorUnverified is [ServerStatus.PriorUnverified], until the server is verified.
 	priorUnverified time.Duration
@@ -151,6 +153,9 @@ func (t *Tracker) ObserveAttestation(verified attestation.Verified, now time.Tim
 		target := &t.records[verdict.Server]
 		if isReturning && causeByOutcome[verdict.Outcome].IsViolation() {
 			t.recordReturnAccusation(target, auditor, now)
+		}
+		if isReturning && len(verdict.Samples) > 0 && (verdict.Outcome == attestation.OutcomeOpen || verdict.Outcome == attestation.OutcomeLoss) {
+			target.addReturnChallenge(returnChallenge{auditor, t.holderOperators[t.members.Servers[auditor].OperatorIndex], *verdict, now}, &t.policy)
 		}
 		if verdict.Outcome == attestation.OutcomeWithholding {
 			target.withholdingReportedAt = now

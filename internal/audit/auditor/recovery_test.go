@@ -243,3 +243,32 @@ func TestRedirectFailsIfItsTargetDoesNotClaimTheFile(t *testing.T) {
 		m.keepState(3*time.Minute, audit.Unverified, 0)
 	})
 }
+
+// No auditor of the small side is one after the partition, and a new draw rarely finds the dropped file.
+func TestOpenChallengeOfPartitionStaysOpenAfterIt(t *testing.T) {
+	runMeshOf(t, 24, 24, 45*time.Second, func(m *testMesh) {
+		const cheat = 0
+		side := append(m.listRunning(append(m.listAuditors(cheat), cheat)...)[:3], cheat)
+		m.setPartition(side...)
+		time.Sleep(2 * time.Minute)
+		setFiles := func(dropped []testFile) {
+			m.servers[cheat].holdings.edit(func(h *fakeHoldings) {
+				for _, file := range testFiles()[:150] {
+					h.files[file.object.ID] = file
+				}
+				h.isSilent = true
+				h.deleteFiles(dropped)
+			})
+		}
+		setFiles(testFiles()[:150])
+		m.waitUntil(3*time.Minute, func() error { return m.checkState(side, audit.Unverified, []int{cheat}) })
+		time.Sleep(15 * time.Second)
+		latest, _ := m.servers[side[0]].gossip.Latest(m.servers[side[0]].service.key)
+		setFiles([]testFile{findTestFile(latest.Statement().FindVerdict(cheat).Samples[0].ID)})
+		time.Sleep(time.Minute)
+		m.setPartition()
+		m.keepState(3*time.Minute, audit.Unverified, cheat)
+		setFiles(nil)
+		m.waitForState(time.Minute, audit.Verified, cheat)
+	})
+}
