@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -51,14 +52,15 @@ func (c *Client) FetchHolders(ctx context.Context, reference string) (HoldersRep
 	if err != nil {
 		return HoldersReport{}, err
 	}
-	mesh, err := c.fetchMeshView(ctx)
+	mesh, err := c.fetchMeshView(ctx, file.object().ID)
 	if err != nil {
 		return HoldersReport{}, err
 	}
 	return audit.DescribeHolders(mesh.snapshot, file.object(), file.AddedEpoch), nil
 }
 
-func (c *Client) fetchMeshView(ctx context.Context) (meshView, error) {
+// fetchMeshView also fetches the retained ranges that decide who holds the files ids.
+func (c *Client) fetchMeshView(ctx context.Context, ids ...content.ID) (meshView, error) {
 	members, err := c.fetchMembership(ctx)
 	if err != nil {
 		return meshView{}, err
@@ -88,14 +90,17 @@ func (c *Client) fetchMeshView(ctx context.Context) (meshView, error) {
 	slices.SortFunc(verified, func(a, b attestation.Verified) int {
 		return cmp.Compare(a.Statement().Sequence, b.Statement().Sequence)
 	})
-	mesh := meshView{
-		snapshot: audit.Evaluate(members, members.ResolvePolicy(c.genesis.Policy), verified, excluded, time.Now()),
-		latest:   map[ServerID]attestation.Verified{},
+	policy, now := members.ResolvePolicy(c.genesis.Policy), time.Now()
+	mesh := meshView{snapshot: audit.Evaluate(members, policy, verified, excluded, now), latest: map[ServerID]attestation.Verified{}}
+	for _, id := range ids {
+		if fetchRetained(ctx, c, mesh.snapshot, id, verified) {
+			mesh.snapshot = audit.Evaluate(members, policy, verified, excluded, now)
+		}
 	}
 	for _, item := range verified {
 		mesh.latest[item.Signer()] = item
 	}
-	return mesh, nil
+	return mesh, ctx.Err()
 }
 
 func (c *Client) fetchAttestations(ctx context.Context, target *server) (protocol.Attestations, error) {

@@ -21,7 +21,7 @@ attests ranges of IDs that hold stored files and no missing one. A client can te
 0.05% of 2 million files would share a prefix with another. A trie would take about 3 bits a file, but decoding it would multiply a cheat's bytes in every node's memory.
 
 **What is not exact.** No bounded message holds every subset of an unbounded set. The limit is 6,144 ranges, 60 KiB, which holds the random loss of any share of the 23,000 files
-of one server among 600 (`TestInventoryCoversExactlyTheStoredObjectsAfterRandomLosses`). Past it the count is too low, and never too high.
+of one server among 600 (`TestInventoryCoversExactlyTheStoredObjectsAfterRandomLosses`). Past it the count was too low, until [the ranges were fetched by hash](retained-ranges-by-hash.md).
 Past 256 runs, adjacent incomplete shards share one range.
 
 **Kept on purpose.** Up to 16 files that are newer than every stored one are still listed by ID. The status counts by shard, so a holder with a gap counts

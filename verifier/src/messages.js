@@ -150,7 +150,6 @@ export const attestation = structure({
     incomplete: optional(nonEmptyShardSet),
     gaps: optional(list(tuple({ firstShard: uint32, firstEpoch: uint64, lastEpoch: uint64 }))),
     retained: optional(bytes()),
-    retainedHash: optional(hash),
   }),
   verdicts: optional(list(verdict)),
   repairs: optional(list(repair)),

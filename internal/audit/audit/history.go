@@ -26,6 +26,9 @@ type claim struct {
 	// order is higher for a newer claim of the same server.
 	order      uint64
 	replacedAt time.Time
+	// unretained is the claim without its retained ranges, which an auditor samples if it could not fetch them.
+	// Its order is 0, so it counts only if too few auditors have sampled more. It is nil without such ranges.
+	unretained *claim
 }
 
 // claimHistory holds a server's recent claims, oldest first, so that a pass can be matched with
@@ -33,7 +36,7 @@ type claim struct {
 type claimHistory []*claim
 
 func (h *claimHistory) add(inventory *attestation.Inventory, now time.Time) {
-	next := &claim{inventory: *inventory}
+	next := &claim{inventory: *inventory, order: 1}
 	if len(*h) > 0 {
 		last := (*h)[len(*h)-1]
 		if last.inventory.HasSameClaim(inventory) {
@@ -43,6 +46,11 @@ func (h *claimHistory) add(inventory *attestation.Inventory, now time.Time) {
 		last.replacedAt, next.order = now, last.order+1
 	}
 	next.digest = inventory.Digest()
+	if len(inventory.Retained) > 0 {
+		next.unretained = &claim{inventory: *inventory}
+		next.unretained.inventory.Retained = nil
+		next.unretained.digest = next.unretained.inventory.Digest()
+	}
 	*h = append(slices.Delete(*h, 0, max(len(*h)+1-maxClaimCount, 0)), next)
 }
 
@@ -56,6 +64,9 @@ func (h claimHistory) find(digest attestation.ClaimDigest) *claim {
 	for _, c := range slices.Backward(h) {
 		if c.digest == digest {
 			return c
+		}
+		if c.unretained != nil && c.unretained.digest == digest {
+			return c.unretained
 		}
 	}
 	return nil

@@ -216,6 +216,9 @@ func (s *Service) observeClaim(d *auditAssignment, target *audit.Target, now tim
 		d.baseline = attestation.Inventory{}
 		d.requireRecovery(&s.config.Policy, now)
 	}
+	if len(d.baseline.Retained) > 2*len(inventory.Retained)+attestation.MaxPayloadBytes { // Each intersection can add ranges.
+		d.baseline.Retained = nil
+	}
 	if d.outcome != attestation.OutcomePass {
 		return
 	}

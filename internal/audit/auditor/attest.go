@@ -10,7 +10,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // changeBurst is the number of attestations that may follow changes in quick succession.
@@ -230,9 +229,6 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 	} else {
 		a.duplicate = nil
 	}
-	if len(statement.Inventory.Retained) > 0 && len(signing.Encode(statement)) > attestation.MaxPayloadBytes { // It has hundreds of verdicts too.
-		statement.Inventory.Retained = nil
-	}
 	verified, err := attestation.Sign(s.config.Key, s.config.ArchiveID, statement)
 	if err != nil {
 		if now.Sub(a.failedAt) >= s.config.Policy.AttestationInterval {
@@ -248,5 +244,6 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 	a.last, a.signedAt = verified.Statement(), now
 	a.dueAt, a.floodAt, a.hasRetraction = time.Time{}, time.Time{}, false
 	s.metrics.attestations.Inc()
+	s.Retained.addRanges(statement.Inventory.Retained)
 	s.config.Gossip.PublishAttestation(verified, isUrgent)
 }

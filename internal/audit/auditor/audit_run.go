@@ -67,6 +67,9 @@ func (e *auditRun) prepare() {
 	e.epoch = e.service.config.Ledger.Current().Header.Epoch
 	e.inventory = e.target.Statement.Inventory
 	e.inventory.Epoch = min(e.inventory.Epoch, e.epoch)
+	if e.inventory.Retained.IsHash() { // The pass must not name files that it could not sample.
+		e.inventory.Retained = nil
+	}
 }
 
 func (e *auditRun) run(ctx context.Context) {

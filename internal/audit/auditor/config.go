@@ -34,6 +34,9 @@ import (
 // its response an encoded [challenge.SignedResponse]. A POST to [challenge.Route] has the same bodies.
 const MethodChallenge = "audit.challenge/1"
 
+// methodRetained is the peer method with the bodies of [attestation.RetainedRoute].
+const methodRetained = "audit.retained/1"
+
 // The one-way peer methods.
 const (
 	methodReferReport   = "audit.refer/1"   // reportReferral

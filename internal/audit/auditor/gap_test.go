@@ -4,6 +4,7 @@ package auditor
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // publishAroundGap certifies files in epochs 2 and 3. Server 0 lacks those of epoch 2, and attests that gap for every shard.
@@ -110,26 +112,42 @@ func TestRestartKeepsTheDurationOfAnUnverifiedServer(t *testing.T) {
 
 // The server retains half of the IDs of its gap, and stores the files among them or does not.
 func TestRetainedFilesAreSampledAndCredited(t *testing.T) {
-	for name, isStored := range map[string]bool{"stored": true, "absent": false} {
-		t.Run(name, func(t *testing.T) {
+	for _, test := range []struct {
+		rangeCount           uint64
+		isStored, isWithheld bool
+	}{{1, true, false}, {1, false, false}, {1 << 16, true, false}, {1 << 16, false, false}, {1 << 16, false, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runMesh(t, 4, func(m *testMesh) {
-				files, _ := m.publishAroundGap()
-				retained := attestation.EncodeIDRanges([]attestation.IDRange{attestation.GetShardRange(0, 1)})
+				files, later := m.publishAroundGap()
+				var ranges []attestation.IDRange
+				for index, width := uint64(0), (1<<39)/test.rangeCount; index < test.rangeCount; index++ {
+					ranges = append(ranges, attestation.IDRange{First: index * width, Last: (index+1)*width - 1})
+				}
+				retained := attestation.EncodeIDRanges(ranges)
+				if test.isWithheld { // Only server 1 gets the ranges, so most auditors sample none of their files.
+					m.network.SetFilter(func(from, to signing.PublicKey, method string) bool {
+						return method != methodRetained || m.findIndex(from)+m.findIndex(to) == 1
+					})
+				}
 				m.servers[0].holdings.edit(func(h *fakeHoldings) {
 					h.retained = retained
 					for _, file := range files {
-						if isStored && retained.Contains(file.object.ID) {
+						if test.isStored && retained.Contains(file.object.ID) {
 							h.files[file.object.ID] = file
 						}
 					}
 				})
 				time.Sleep(2 * time.Minute)
-				m.keepState(2*time.Minute, map[bool]audit.State{true: audit.Verified, false: audit.Unverified}[isStored], 0)
-				for _, file := range files {
-					if actual := m.isHolder(1, 0, file); actual != (isStored && retained.Contains(file.object.ID)) {
-						m.t.Errorf("isHolder=%t for id=%s", actual, file.object.ID)
+				isVerified := test.isStored || test.isWithheld
+				m.checkThroughout(2*time.Minute, func() error {
+					for _, file := range append(files[:len(files):len(files)], later[0]) {
+						expected := (test.isStored && retained.Contains(file.object.ID)) || (isVerified && file.object == later[0].object)
+						if actual := m.isHolder(1, 0, file); actual != expected {
+							return fmt.Errorf("isHolder=%t for id=%s", actual, file.object.ID)
+						}
 					}
-				}
+					return m.checkState(m.listRunning(), map[bool]audit.State{true: audit.Verified, false: audit.Unverified}[isVerified], []int{0})
+				})
 			})
 		})
 	}

@@ -48,9 +48,13 @@ func (f fileSelector) listShards(set attestation.ShardSet, afterEpoch uint64) []
 	return shards
 }
 
+func (f fileSelector) selectRetained(inventory *attestation.Inventory, shard uint32) attestation.IDRanges {
+	return inventory.Retained.Select(attestation.GetShardRange(shard, f.config.Policy.ShardBits))
+}
+
 // findEmptyGap returns the gap of shard, or the zero value if inventory retains files in it, which must be sampled too.
 func (f fileSelector) findEmptyGap(inventory *attestation.Inventory, shard uint32) attestation.EpochRange {
-	if inventory.Retained.Overlaps(attestation.GetShardRange(shard, f.config.Policy.ShardBits)) {
+	if len(f.selectRetained(inventory, shard)) > 0 {
 		return attestation.EpochRange{}
 	}
 	return inventory.FindGap(shard)
@@ -84,7 +88,7 @@ func (f fileSelector) selectGrowth(inventory, baseline *attestation.Inventory) p
 	for _, shard := range f.listShards(baseline.Incomplete.Intersect(shards), 0) {
 		filled := baseline.FindGap(shard)
 		filled.Last = min(filled.Last, baseline.Epoch, inventory.Epoch, f.config.Ledger.ShardSummary(shard).LastAddedEpoch)
-		if bytes.Equal(inventory.Retained, baseline.Retained) {
+		if bytes.Equal(f.selectRetained(inventory, shard), f.selectRetained(baseline, shard)) {
 			p.addParts(shard, filled, inventory.FindGap(shard))
 		} else {
 			p.addParts(shard, filled, f.findEmptyGap(inventory, shard))
@@ -101,7 +105,8 @@ func (f fileSelector) isRetraction(last, next *attestation.Inventory) bool {
 	}
 	for shard := range next.Incomplete.Intersect(last.Shards).All() {
 		gap, lastGap := next.FindGap(shard), last.FindGap(shard)
-		mayHaveRetainedMore := last.Retained.Overlaps(attestation.GetShardRange(shard, shardBits)) && !bytes.Equal(last.Retained, next.Retained)
+		lastRetained := f.selectRetained(last, shard)
+		mayHaveRetainedMore := len(lastRetained) > 0 && !bytes.Equal(lastRetained, f.selectRetained(next, shard))
 		if gap.First > last.Epoch || (lastGap.Extend(gap) == lastGap && !mayHaveRetainedMore) {
 			continue
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/delivery"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -23,6 +24,8 @@ import (
 
 // Service runs one server's attestations and audits. Its methods are safe for concurrent use.
 type Service struct {
+	Retained RetainedServer
+
 	config      Config
 	key         signing.PublicKey
 	incarnation signing.Incarnation
@@ -44,6 +47,7 @@ type Service struct {
 
 	files   fileSelector
 	tracker sharedTracker
+	fetcher *retainedFetcher
 	// The goroutine of Run owns the rest.
 	schedule      schedule
 	attester      attester
@@ -70,7 +74,8 @@ func New(config Config) (*Service, error) {
 		tracker:  sharedTracker{tracker: audit.NewTracker(config.Ledger.Current().Members, config.Policy)},
 		schedule: newSchedule(config.Policy), attester: newAttester(config.Policy),
 	}
-	s.files = fileSelector{&s.config}
+	s.files, s.fetcher = fileSelector{&s.config}, newRetainedFetcher(s)
+	s.Retained = newRetainedServer(s)
 	failures, err := loadFailures(config.DataDirectory)
 	if err != nil {
 		s.logger.Warn("ignoring the stored protocol violations", "file", failureFileName, "error", err)
@@ -91,6 +96,7 @@ func New(config Config) (*Service, error) {
 	config.Network.Handle(methodReferReport, transport.Options{MaxBytes: maxOneWayBytes}, s.handleReportReferral)
 	config.Network.Handle(methodReceiptSample, transport.Options{MaxBytes: maxOneWayBytes}, s.handleReceiptSample)
 	config.Network.Handle(methodWitness, transport.Options{MaxBytes: maxWitnessQueryBytes}, s.handleWitnessQuery)
+	config.Network.Handle(methodRetained, transport.Options{MaxBytes: attestation.MaxRetainedRequestBytes}, s.Retained.handlePeerRequest)
 	return s, nil
 }
 
@@ -130,6 +136,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	defer s.canSign.Store(false)
 	s.workers.Go(func() { s.runTracker(ctx) })
+	s.workers.Go(func() { s.fetcher.run(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -128,7 +128,9 @@ func (s *Service) updateSnapshot() {
 	tracker := s.tracker.tracker
 	tracker.SetMembers(s.config.Ledger.Current().Members)
 	for _, verified := range taken.attestations {
-		tracker.ObserveAttestation(verified, now)
+		if !s.fetcher.takeIfHashed(verified) {
+			tracker.ObserveAttestation(verified, now)
+		}
 		if verified.Signer() == s.key && verified.Statement().Incarnation != s.incarnation {
 			s.inbox.add(func(queued *events) { queued.duplicate = verified.Statement() })
 		}

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// MaxIDRangeCount bounds [Inventory.Retained]. A server with 23,000 files needs about 5,750 after the random loss of half, the worst share.
+	// MaxIDRangeCount bounds the ranges in a signed payload, which has the hash of a longer list.
+	// A server with 23,000 files needs about 5,750 after the random loss of half, the worst share.
 	MaxIDRangeCount = 6144
 	prefixBytes     = 5
 	prefixBits      = 8 * prefixBytes
@@ -25,6 +26,7 @@ type IDRange struct{ First, Last uint64 }
 func GetIDPrefix(id content.ID) uint64 { return binary.BigEndian.Uint64(id[:]) >> (64 - prefixBits) }
 
 // IDRanges is the encoding of disjoint ranges in ascending order. It is searched in place, so it takes no more memory than bandwidth.
+// A value of 32 bytes is the hash of such an encoding, and holds no ID. See [IDRanges.Fetch].
 type IDRanges []byte
 
 // EncodeIDRanges takes disjoint ranges in ascending order.
@@ -37,7 +39,12 @@ func EncodeIDRanges(ranges []IDRange) (encoded IDRanges) {
 	return encoded
 }
 
-func (r IDRanges) count() int { return len(r) / idRangeBytes }
+func (r IDRanges) count() int {
+	if r.IsHash() {
+		return 0
+	}
+	return len(r) / idRangeBytes
+}
 
 func (r IDRanges) get(index int) IDRange {
 	var first, last [8]byte
@@ -46,15 +53,19 @@ func (r IDRanges) get(index int) IDRange {
 	return IDRange{binary.BigEndian.Uint64(first[:]), binary.BigEndian.Uint64(last[:])}
 }
 
-// Overlaps reports whether some ID is in both r and other.
-func (r IDRanges) Overlaps(other IDRange) bool {
-	index := sort.Search(r.count(), func(index int) bool { return r.get(index).Last >= other.First })
-	return index < r.count() && r.get(index).First <= other.Last
+// Select returns the ranges of r that have an ID of other.
+func (r IDRanges) Select(other IDRange) IDRanges {
+	start := sort.Search(r.count(), func(index int) bool { return r.get(index).Last >= other.First })
+	end := start
+	for end < r.count() && r.get(end).First <= other.Last {
+		end++
+	}
+	return r[start*idRangeBytes : end*idRangeBytes]
 }
 
 // Contains reports whether id is in r.
 func (r IDRanges) Contains(id content.ID) bool {
-	return len(r) > 0 && r.Overlaps(IDRange{GetIDPrefix(id), GetIDPrefix(id)})
+	return len(r) > 0 && len(r.Select(IDRange{GetIDPrefix(id), GetIDPrefix(id)})) > 0
 }
 
 // GetShardRange returns the IDs of shard.
@@ -90,7 +101,7 @@ func intersectRetained(a, b *Inventory, shardBits int) IDRanges {
 	}
 	left, right := a.Retained.unite(b.Incomplete.Subtract(a.Incomplete), shardBits), b.Retained.unite(a.Incomplete.Subtract(b.Incomplete), shardBits)
 	var shared []IDRange
-	for len(left) > 0 && len(right) > 0 && len(shared) < 2*MaxIDRangeCount {
+	for len(left) > 0 && len(right) > 0 {
 		if both := (IDRange{max(left[0].First, right[0].First), min(left[0].Last, right[0].Last)}); both.First <= both.Last {
 			shared = append(shared, both)
 		}
@@ -104,8 +115,8 @@ func intersectRetained(a, b *Inventory, shardBits int) IDRanges {
 }
 
 func (r IDRanges) validate() error {
-	if len(r)%idRangeBytes != 0 || r.count() > MaxIDRangeCount {
-		return fmt.Errorf("retained ranges have length=%d, expected a multiple of %d up to %d", len(r), idRangeBytes, idRangeBytes*MaxIDRangeCount)
+	if len(r)%idRangeBytes != 0 && !r.IsHash() {
+		return fmt.Errorf("retained ranges have length=%d, expected a multiple of %d or a hash", len(r), idRangeBytes)
 	}
 	for index := range r.count() {
 		if current := r.get(index); current.First > current.Last || (index > 0 && current.First <= r.get(index-1).Last) {

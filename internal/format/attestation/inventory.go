@@ -92,7 +92,7 @@ func (i *Inventory) HasSameClaim(other *Inventory) bool {
 // Digest returns the value by which a verdict names the claim that it sampled.
 func (i *Inventory) Digest() ClaimDigest {
 	claim := *i
-	claim.Epoch = 0
+	claim.Epoch, claim.Retained = 0, i.Retained.Hash()
 	hash := signing.HashValue("claim/1", claim)
 	return ClaimDigest(hash[:len(ClaimDigest{})])
 }

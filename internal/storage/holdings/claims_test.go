@@ -205,7 +205,7 @@ func TestInventoryCoversExactlyTheStoredObjectsAfterRandomLosses(t *testing.T) {
 }
 
 // Stored and lost objects alternate, so each stored one needs a range.
-func TestLimitInventoryRetainsABoundedNumberOfRanges(t *testing.T) {
+func TestInventoryCoversExactlyTheStoredObjectsPastTheInlineRanges(t *testing.T) {
 	m := &claimsModel{claims: newClaims(modelShardBits), epoch: 1}
 	m.claims.epoch = m.epoch
 	for index := range 4 * attestation.MaxIDRangeCount {
@@ -213,13 +213,10 @@ func TestLimitInventoryRetainsABoundedNumberOfRanges(t *testing.T) {
 	}
 	m.claims.claimShard(0, m.scanShard(0))
 	m.scanShard(0)
-	inventory, coveredCounts := m.claims.getInventory(), map[bool]int{}
-	for _, object := range m.objects {
-		if inventory.Covers(object.id, 1, modelShardBits) {
-			coveredCounts[object.isStored]++
+	inventory := m.claims.getInventory()
+	for index, object := range m.objects {
+		if isCovered := inventory.Covers(object.id, 1, modelShardBits); isCovered != object.isStored {
+			t.Fatalf("index=%d: isCovered=%t for %+v", index, isCovered, *object)
 		}
-	}
-	if coveredCounts[false] != 0 || coveredCounts[true] != attestation.MaxIDRangeCount {
-		t.Errorf("coveredCounts=%v by isStored, expected %d stored objects", coveredCounts, attestation.MaxIDRangeCount)
 	}
 }

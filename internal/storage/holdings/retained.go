@@ -32,12 +32,11 @@ func findRetained(stored []storedObject, missing missingSet) (ranges []attestati
 	return ranges
 }
 
-// selectRetained returns the ranges of the shards with a gap. Past the limit it leaves out those of the last shards.
+// selectRetained returns the ranges of the shards with a gap.
 func selectRetained(gaps map[uint32]attestation.EpochRange, shortfalls map[uint32]*shortfall) attestation.IDRanges {
 	var ranges []attestation.IDRange
 	for _, shard := range slices.Sorted(maps.Keys(gaps)) {
-		retained := shortfalls[shard].retained
-		ranges = append(ranges, retained[:min(len(retained), attestation.MaxIDRangeCount-len(ranges))]...)
+		ranges = append(ranges, shortfalls[shard].retained...)
 	}
 	return attestation.EncodeIDRanges(ranges)
 }
