@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -72,7 +72,7 @@ var buildBinaries = sync.OnceValue(func() error {
 // disk stall each other for longer than the accelerated timeouts.
 func selectParentDirectory() string {
 	const memoryDirectory, minAvailableBytes = "/dev/shm", 8 << 30
-	if availableBytes, _, err := objectstore.OS.DiskSpace(memoryDirectory); err == nil && availableBytes >= minAvailableBytes && os.Getenv("TMPDIR") == "" {
+	if availableBytes, _, err := backend.OS.DiskSpace(memoryDirectory); err == nil && availableBytes >= minAvailableBytes && os.Getenv("TMPDIR") == "" {
 		return memoryDirectory
 	}
 	return os.TempDir()

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // concurrentServerCount bounds the servers of one test. They mostly wait for timers.
@@ -96,11 +96,11 @@ func TestSoleServerSurvivesDamageToAnyOneFile(t *testing.T) {
 
 // failingObjectFiles is the real disk, except that inject may fail the opening of a file.
 type failingObjectFiles struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	inject func(path string) error
 }
 
-func (f failingObjectFiles) Open(path string) (objectstore.File, error) {
+func (f failingObjectFiles) Open(path string) (backend.File, error) {
 	if err := f.inject(path); err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func TestSoleServerSurvivesReadErrorsOfAnyOneFile(t *testing.T) {
 			return &fs.PathError{Op: "read", Path: path, Err: errno}
 		}
 		n := m.start(Options{
-			ObjectFileSystem: failingObjectFiles{objectstore.OS, inject},
+			ObjectFileSystem: failingObjectFiles{backend.OS, inject},
 			LedgerFileSystem: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 					return nil

@@ -9,7 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/auditor"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repairer"
 )
 
@@ -25,7 +25,7 @@ type Options struct {
 	// PublicListen replaces public.listen, for a proxy that takes the configured address.
 	PublicListen string
 	// ObjectFileSystem and LedgerFileSystem replace the operating system's.
-	ObjectFileSystem objectstore.FileSystem
+	ObjectFileSystem backend.FileSystem
 	LedgerFileSystem vfs.FS
 
 	WrapNetwork          func(transport.Network) transport.Network

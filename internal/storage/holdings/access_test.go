@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // refusingFileSystem reports that directory is not writable. It refuses a file there only while isRefusing.
 type refusingFileSystem struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	directory  string
 	isRefusing atomic.Bool
 }
@@ -23,7 +23,7 @@ func (f *refusingFileSystem) CheckWritable(directory string) error {
 	return nil
 }
 
-func (f *refusingFileSystem) Create(path string) (objectstore.File, error) {
+func (f *refusingFileSystem) Create(path string) (backend.File, error) {
 	if filepath.Dir(path) == f.directory && f.isRefusing.Load() {
 		return nil, fs.ErrPermission
 	}
@@ -33,7 +33,7 @@ func (f *refusingFileSystem) Create(path string) (objectstore.File, error) {
 func TestServerIsFullWhileAnObjectDirectoryRefusesWrites(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.publish(1, 100)[0]
-	disk := &refusingFileSystem{FileSystem: objectstore.OS, directory: filepath.Dir(h.formatPath("objects", object))}
+	disk := &refusingFileSystem{FileSystem: backend.OS, directory: filepath.Dir(h.formatPath("objects", object))}
 	disk.isRefusing.Store(true)
 	h.config.FileSystem = disk
 	h.start()

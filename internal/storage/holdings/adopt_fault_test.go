@@ -12,18 +12,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // readlinkFailingFileSystem fails each Readlink.
-type readlinkFailingFileSystem struct{ objectstore.FileSystem }
+type readlinkFailingFileSystem struct{ backend.FileSystem }
 
 func (readlinkFailingFileSystem) Readlink(string) (string, error) { return "", syscall.EIO }
 
 func TestFailedReadlinkChangesNoLinkFlag(t *testing.T) {
 	h, objects, _ := newAdoptingHarness(t)
 	own := h.publish(20, 100)
-	h.config.FileSystem = readlinkFailingFileSystem{objectstore.OS}
+	h.config.FileSystem = readlinkFailingFileSystem{backend.OS}
 	h.open()
 	requireError(t, h.Scrub(t.Context()), nil)
 	var expected []uint32
@@ -38,7 +38,7 @@ func TestFailedReadlinkChangesNoLinkFlag(t *testing.T) {
 
 func TestFailedReadlinkFailsTheRemovalOfADirectory(t *testing.T) {
 	h, _, _ := newAdoptingHarness(t)
-	h.config.AdoptDirectories, h.config.FileSystem = nil, readlinkFailingFileSystem{objectstore.OS}
+	h.config.AdoptDirectories, h.config.FileSystem = nil, readlinkFailingFileSystem{backend.OS}
 	h.open()
 	requireError(t, h.Adopt(t.Context()), syscall.EIO)
 	h.config.FileSystem = nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
@@ -18,7 +19,7 @@ import (
 // limitedFileSystem has totalInodeCount inodes and 4 KiB for each, of which only links use any.
 // It creates no file while isExhausted.
 type limitedFileSystem struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	hasInodeLimit bool
 	linkCount     atomic.Int64
 	isExhausted   atomic.Bool
@@ -34,7 +35,7 @@ func (f *limitedFileSystem) Symlink(target, path string) error {
 	return err
 }
 
-func (f *limitedFileSystem) Create(path string) (objectstore.File, error) {
+func (f *limitedFileSystem) Create(path string) (backend.File, error) {
 	if f.isExhausted.Load() {
 		return nil, syscall.ENOSPC
 	}
@@ -73,7 +74,7 @@ func TestAdoptionLeavesTheReserveOfBytesAndInodes(t *testing.T) {
 	for _, hasInodeLimit := range []bool{false, true} {
 		h, root := newHarness(t), t.TempDir()
 		h.writeAdoptedFiles(root, h.newObjects(2*totalInodeCount, 100))
-		h.config.AdoptDirectories, h.config.FileSystem = []string{root}, &limitedFileSystem{FileSystem: objectstore.OS, hasInodeLimit: hasInodeLimit}
+		h.config.AdoptDirectories, h.config.FileSystem = []string{root}, &limitedFileSystem{FileSystem: backend.OS, hasInodeLimit: hasInodeLimit}
 		h.open()
 		err := h.Adopt(t.Context())
 		if count := h.countFiles("objects"); count < totalInodeCount/2 || count > totalInodeCount*19/20 || !errors.Is(err, objectstore.ErrFull) {
@@ -84,7 +85,7 @@ func TestAdoptionLeavesTheReserveOfBytesAndInodes(t *testing.T) {
 
 // fixedVolume has a constant size, of which only the trees in dataDirectory use any.
 type fixedVolume struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	dataDirectory string
 	totalBytes    int64
 }
@@ -99,7 +100,7 @@ func TestAdoptedTreesKeepTheReserveAndContinueOnALargerVolume(t *testing.T) {
 	objects := append(h.newObjects(4, largeSize), h.newObjects(1, 100)...)
 	h.writeAdoptedFiles(root, objects)
 	h.config.AdoptDirectories = []string{root}
-	h.config.FileSystem = fixedVolume{objectstore.OS, h.config.DataDirectory, 4 * objectstore.Footprint(0)}
+	h.config.FileSystem = fixedVolume{backend.OS, h.config.DataDirectory, 4 * objectstore.Footprint(0)}
 	h.open()
 	requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
 	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(0))
@@ -118,7 +119,7 @@ func TestChangedTimesAndPathsKeepTheirLinksAtTheReserve(t *testing.T) {
 	h.config.AdoptDirectories = []string{root}
 	h.open()
 	requireError(t, h.Adopt(t.Context()), nil)
-	h.config.FileSystem = &measuredVolume{objectstore.OS, 1 << 20}
+	h.config.FileSystem = &measuredVolume{backend.OS, 1 << 20}
 	h.open()
 	for index := range objects {
 		requireError(t, os.Chtimes(filepath.Join(directory, fmt.Sprint(index)), time.Time{}, time.Now().Add(time.Hour)), nil)
@@ -137,7 +138,7 @@ func TestChangedTimesAndPathsKeepTheirLinksAtTheReserve(t *testing.T) {
 }
 
 func TestMovedFilesPrecedeUnrelatedOnesAtTheReserve(t *testing.T) {
-	h, root, volume := newHarness(t), t.TempDir(), &measuredVolume{objectstore.OS, 1 << 30}
+	h, root, volume := newHarness(t), t.TempDir(), &measuredVolume{backend.OS, 1 << 30}
 	objects, directory := append(h.newObjects(2, largeSize), h.newObjects(2, 100)...), filepath.Join(root, "2")
 	h.writeAdoptedFiles(directory, objects)
 	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, volume
@@ -162,7 +163,7 @@ func TestMovedFilesPrecedeUnrelatedOnesAtTheReserve(t *testing.T) {
 
 // measuredVolume has 1 GiB, of which availableBytes are free.
 type measuredVolume struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	availableBytes int64
 }
 
@@ -172,7 +173,7 @@ func (v *measuredVolume) DiskSpace(string) (availableBytes, totalBytes int64, _ 
 
 func TestReturnedTreeReusesItsSpaceDownToHalfOfTheReserve(t *testing.T) {
 	for availableBytes, expected := range map[int64]int{40 << 20: 5, 20 << 20: 0} {
-		h, root, volume := newHarness(t), t.TempDir(), &measuredVolume{objectstore.OS, 1 << 30}
+		h, root, volume := newHarness(t), t.TempDir(), &measuredVolume{backend.OS, 1 << 30}
 		objects := append(h.newObjects(3, largeSize), h.newObjects(2, 100)...)
 		h.writeAdoptedFiles(root, objects)
 		h.config.AdoptDirectories, h.config.FileSystem = []string{root}, volume
@@ -188,7 +189,7 @@ func TestReturnedTreeReusesItsSpaceDownToHalfOfTheReserve(t *testing.T) {
 
 // The links are withdrawn above the reserve, and downloads then fill the volume up to it.
 func TestKnownIssueDownloadsTakeTheSpaceOfAnAbsentTree(t *testing.T) {
-	h, root, volume := newHarness(t), t.TempDir(), &measuredVolume{objectstore.OS, 1 << 30}
+	h, root, volume := newHarness(t), t.TempDir(), &measuredVolume{backend.OS, 1 << 30}
 	objects := h.newObjects(3, largeSize)
 	h.writeAdoptedFiles(root, objects)
 	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, volume
@@ -219,7 +220,7 @@ func (c *inodeCache) Shrink(maxBytes int64) {
 }
 
 func TestCacheYieldsItsInodesToAdoption(t *testing.T) {
-	h, root, disk := newHarness(t), t.TempDir(), &limitedFileSystem{FileSystem: objectstore.OS, hasInodeLimit: true}
+	h, root, disk := newHarness(t), t.TempDir(), &limitedFileSystem{FileSystem: backend.OS, hasInodeLimit: true}
 	h.writeAdoptedFiles(root, h.newObjects(5, 100))
 	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, disk
 	h.open()
@@ -239,7 +240,7 @@ func TestQuotaDoesNotLimitAdoption(t *testing.T) {
 }
 
 func TestRemovedDirectoryLosesItsLinksOnAFullVolume(t *testing.T) {
-	h, root, disk := newHarness(t), t.TempDir(), &limitedFileSystem{FileSystem: objectstore.OS, hasInodeLimit: true}
+	h, root, disk := newHarness(t), t.TempDir(), &limitedFileSystem{FileSystem: backend.OS, hasInodeLimit: true}
 	h.writeAdoptedFiles(root, h.newObjects(2, 100))
 	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, disk
 	h.open()

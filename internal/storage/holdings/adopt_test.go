@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
@@ -145,7 +146,7 @@ func TestRemovedDirectoryLosesItsLinksWhileAnotherIsMissing(t *testing.T) {
 
 // cancellingFileSystem cancels a context when the first link is created.
 type cancellingFileSystem struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	cancel context.CancelFunc
 }
 
@@ -163,7 +164,7 @@ func TestRemovedDirectoryLosesItsLinksAfterAnInterruptedWalk(t *testing.T) {
 	h.certify(objects...)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, cancellingFileSystem{objectstore.OS, cancel}
+	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, cancellingFileSystem{backend.OS, cancel}
 	h.open()
 	requireError(t, h.Adopt(ctx), context.Canceled)
 	requireEqual(t, "linked", h.isStored(objects[0]), true)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // A full server is assigned no shard that it has retracted. The losses exceed what an inventory lists.
@@ -67,11 +67,11 @@ func TestReturnedShardsWithManyNewFilesStayUnclaimed(t *testing.T) {
 
 // flakyFileSystem fails the first Open of the state file.
 type flakyFileSystem struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	hasFailed atomic.Bool
 }
 
-func (f *flakyFileSystem) Open(path string) (objectstore.File, error) {
+func (f *flakyFileSystem) Open(path string) (backend.File, error) {
 	if filepath.Base(path) == "holdings.state" && !f.hasFailed.Swap(true) {
 		return nil, syscall.EIO
 	}
@@ -82,7 +82,7 @@ func TestOneFailedReadLosesNoState(t *testing.T) {
 	h := newHarness(t).start()
 	objects := h.publish(5, 100)
 	requireError(t, h.SetDraining(true), nil)
-	h.config.FileSystem = &flakyFileSystem{FileSystem: objectstore.OS}
+	h.config.FileSystem = &flakyFileSystem{FileSystem: backend.OS}
 	h.open()
 	requireEqual(t, "isDraining", h.IsDraining(), true)
 	requireEqual(t, "coveredCount", h.countCovered(objects...), len(objects))

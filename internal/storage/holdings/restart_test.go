@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -63,7 +64,7 @@ func TestPartialUploadIsResumedAfterARestart(t *testing.T) {
 
 // smallVolume has capacityBytes for the temporary files, and no reserve.
 type smallVolume struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	capacityBytes int64
 }
 
@@ -84,7 +85,7 @@ func TestRestartKeepsAPartOnASmallVolume(t *testing.T) {
 	part, err := os.Open(path) // While it is open, no other file gets its inode.
 	requireError(t, err, nil)
 	defer func() { _ = part.Close() }()
-	h.config.FileSystem = smallVolume{objectstore.OS, objectstore.Footprint(object.Size) + partSize/2}
+	h.config.FileSystem = smallVolume{backend.OS, objectstore.Footprint(object.Size) + partSize/2}
 	for range 2 {
 		requireEqual(t, "offset", h.start().getResumeOffset(object), partSize)
 	}
@@ -104,7 +105,7 @@ func TestRestartDeletesAPartThatExceedsItsObjectOrVolume(t *testing.T) {
 		if hasGrown {
 			requireError(t, os.Truncate(path, object.Size+1), nil)
 		} else {
-			h.config.FileSystem = smallVolume{objectstore.OS, object.Size - partSize/2}
+			h.config.FileSystem = smallVolume{backend.OS, object.Size - partSize/2}
 		}
 		requireEqual(t, "offset", h.start().getResumeOffset(object), 0)
 		h.stop()

@@ -21,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -69,7 +70,7 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	// FileSystem replaces the real disk in tests.
-	FileSystem objectstore.FileSystem
+	FileSystem backend.FileSystem
 }
 
 // Service is a server's storage: one part for each job, and their background work. Its methods are safe for concurrent use.

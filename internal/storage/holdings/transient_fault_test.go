@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 // unlistableFileSystem fails the listing of directory remainingCount times.
 type unlistableFileSystem struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	directory      string
 	remainingCount atomic.Int64
 }
@@ -30,7 +31,7 @@ func TestUsageIsCountedAfterAnErrorInTheRecoveryOfTheState(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.publish(1, largeSize)[0]
 	h.deleteState()
-	disk := &unlistableFileSystem{FileSystem: objectstore.OS, directory: filepath.Dir(h.formatPath("trees", object))}
+	disk := &unlistableFileSystem{FileSystem: backend.OS, directory: filepath.Dir(h.formatPath("trees", object))}
 	disk.remainingCount.Store(1)
 	h.config.FileSystem = disk
 	h.start()
@@ -40,7 +41,7 @@ func TestUsageIsCountedAfterAnErrorInTheRecoveryOfTheState(t *testing.T) {
 func TestLinkIsNotReadAfterItsDirectoryFailedToBeRemoved(t *testing.T) {
 	h, objects, _ := newAdoptingHarness(t)
 	h.config.AdoptDirectories = nil
-	disk := &unremovableFileSystem{limitedFileSystem{FileSystem: objectstore.OS, hasInodeLimit: true}}
+	disk := &unremovableFileSystem{limitedFileSystem{FileSystem: backend.OS, hasInodeLimit: true}}
 	disk.isExhausted.Store(true)
 	h.config.FileSystem = disk
 	h.start()

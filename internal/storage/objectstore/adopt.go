@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -39,21 +38,12 @@ type AdoptHooks struct {
 
 // IsAdopted reports whether the object's name is a link into an adopted tree, or may be one after a read error.
 func (s *Store) IsAdopted(id content.ID) bool {
-	target, err := s.readLink(objectsName, id)
+	target, err := s.home.ReadLink(formatPath(objectsName, id))
 	if err == nil {
 		return target != ""
 	}
-	info, err := s.fileSystem.Lstat(s.formatPath(objectsName, id))
+	info, err := s.disk.Lstat(formatPath(objectsName, id))
 	return err != nil || !info.Mode().IsRegular()
-}
-
-// readLink returns the target of one name of id, or "" if that name is absent or no link.
-func (s *Store) readLink(kind string, id content.ID) (string, error) {
-	target, err := s.fileSystem.Readlink(s.formatPath(kind, id))
-	if errors.Is(err, syscall.EINVAL) || errors.Is(err, fs.ErrInvalid) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return "", nil
-	}
-	return target, err
 }
 
 // Adopt makes each regular file under directories an object, by a symbolic link from the object's
@@ -89,7 +79,7 @@ func (s *Store) walkDirectories(ctx context.Context, directories []string, hooks
 		return fmt.Errorf("adopt: %w", err)
 	}
 	index := walk.index
-	walk.storeInfo, err = os.Stat(s.directory)
+	walk.storeInfo, err = os.Stat(s.home.FormatPath(""))
 	for _, root := range roots {
 		if err == nil {
 			err = filepath.WalkDir(root, walk.visit)
@@ -236,11 +226,11 @@ func (w *adoptWalk) hashFile(file *adoptedFile, onHashed func(id content.ID, tre
 	var id content.ID
 	var treePath string
 	if file.Size > maxTreelessSize {
-		treePath = w.store.newTemporaryPath()
-		defer func() { _ = w.store.fileSystem.Remove(treePath) }() // Absent after the rename.
-		writes := writeSet{store: w.store}
-		id, err = writes.writeTree(treePath, data, file.Size)
-		writes.close()
+		treePath = newTemporaryPath()
+		defer func() { _ = w.store.disk.Remove(treePath) }() // Absent after the rename.
+		writes := w.store.disk.NewWriter()
+		id, err = writeTree(writes, treePath, data, file.Size)
+		writes.Close()
 	} else {
 		id, err = content.BuildTree(&treeComparer{}, data, file.Size)
 	}
@@ -262,13 +252,13 @@ func (w contextWriter) Write(data []byte) (int, error) { return len(data), w.ctx
 // next walk restores a lost link, and [Store.Check] a lost tree.
 func (w *adoptWalk) link(file *adoptedFile, treePath string) error {
 	s, id := w.store, file.ID
-	path := s.formatPath(objectsName, id)
-	if info, err := s.fileSystem.Stat(path); err == nil && !w.isLinkedOutsideRoots(id) {
+	path := formatPath(objectsName, id)
+	if info, err := s.disk.Stat(path); err == nil && !w.isLinkedOutsideRoots(id) {
 		return w.recordRestoredLink(file, info)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if target, _ := s.fileSystem.Readlink(s.formatPath(quarantineName, id)); target == string(file.Path) {
+	if target, _ := s.home.ReadLink(formatPath(quarantineName, id)); target == string(file.Path) {
 		return nil // Its bytes changed, although its size and time did not.
 	}
 	if isExpired, err := w.hooks.IsExpired(id); isExpired || err != nil {
@@ -294,21 +284,21 @@ func (w *adoptWalk) link(file *adoptedFile, treePath string) error {
 }
 
 func (s *Store) installLink(file *adoptedFile, treePath string) error {
-	id, path := file.ID, s.formatPath(objectsName, file.ID)
+	id, path := file.ID, formatPath(objectsName, file.ID)
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
-	if target, _ := s.readLink(objectsName, id); target != "" { // After an error, the next walk replaces it.
+	if target, _ := s.home.ReadLink(formatPath(objectsName, id)); target != "" { // After an error, the next walk replaces it.
 		defer s.openFiles.remove(id)
-		if err := s.fileSystem.Remove(path); err != nil {
+		if err := s.disk.Remove(path); err != nil {
 			return err
 		}
 	}
 	if treePath != "" {
-		if err := s.replace(id, treePath, s.formatPath(treesName, id), content.TreeSize(file.Size)); err != nil {
+		if err := s.replace(id, treePath, formatPath(treesName, id), content.TreeSize(file.Size)); err != nil {
 			return err
 		}
 	}
-	if err := s.createIn(path, func() error { return s.fileSystem.Symlink(string(file.Path), path) }); !errors.Is(err, fs.ErrExist) {
+	if err := s.home.Link(string(file.Path), path); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil // A copy arrived meanwhile.
@@ -343,7 +333,7 @@ func (s *Store) removeLinks(file *adoptedFile) (wasLinked bool, err error) {
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
 	for _, kind := range []string{quarantineName, objectsName} {
-		target, readErr := s.readLink(kind, id)
+		target, readErr := s.home.ReadLink(formatPath(kind, id))
 		err = errors.Join(err, readErr)
 		if target == string(file.Path) {
 			wasLinked = kind == objectsName

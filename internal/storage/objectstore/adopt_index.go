@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // adoptIndexName is a CBOR sequence of [adoptedFile] in walk order. It is merged with each walk,
@@ -43,22 +44,24 @@ func comparePaths(a, b string) int {
 // adoptIndex reads the previous index while it writes the next.
 type adoptIndex struct {
 	store    *Store
-	previous File
+	previous backend.File
 	decoder  *cbor.Decoder
 	// head is the next entry of the previous index, or nil at its end.
 	head *adoptedFile
 
 	nextPath string
-	writes   writeSet
+	writes   backend.Writer
+	next     backend.File
 	output   *bufio.Writer
 }
 
 func (s *Store) openAdoptIndex() (index *adoptIndex, err error) {
-	index = &adoptIndex{store: s, nextPath: s.newTemporaryPath(), writes: writeSet{store: s}}
-	next, err := index.writes.create(index.nextPath)
+	index = &adoptIndex{store: s, nextPath: newTemporaryPath(), writes: s.disk.NewWriter()}
+	next, err := index.writes.Create(index.nextPath)
 	if err != nil {
 		return nil, err
 	}
+	index.next = next
 	index.output = bufio.NewWriter(next)
 	index.openPrevious()
 	return index, nil
@@ -66,7 +69,7 @@ func (s *Store) openAdoptIndex() (index *adoptIndex, err error) {
 
 // openPrevious ignores an error. Without a previous index, or past damage in it, files are hashed again.
 func (x *adoptIndex) openPrevious() {
-	if previous, err := x.store.fileSystem.Open(x.store.join(adoptIndexName)); err == nil {
+	if previous, err := x.store.disk.Open(adoptIndexName); err == nil {
 		x.previous, x.decoder = previous, cbor.NewDecoder(io.NewSectionReader(previous, 0, math.MaxInt64))
 		x.advance()
 	}
@@ -114,9 +117,10 @@ func (x *adoptIndex) finish(isChanged bool) error {
 		_ = x.previous.Close() // Read-only.
 	}
 	err := x.output.Flush()
+	x.writes.Keep(x.next)
 	if err != nil || !isChanged {
-		x.writes.close()
-		return errors.Join(err, x.store.fileSystem.Remove(x.nextPath))
+		x.writes.Close()
+		return errors.Join(err, x.store.disk.Remove(x.nextPath))
 	}
-	return x.writes.publishFile(x.nextPath, x.store.join(adoptIndexName))
+	return x.store.publishFile(x.writes, x.nextPath, adoptIndexName)
 }

@@ -87,7 +87,7 @@ func isInsideRoots(path string, roots []string) bool {
 	})
 }
 
-// isOutsideRoots takes a result of [Store.readLink].
+// isOutsideRoots takes a result of [backend.Directory.ReadLink].
 func (w *adoptWalk) isOutsideRoots(target string) bool {
 	return target != "" && !isInsideRoots(target, w.roots) && !isInsideRoots(target, w.missingRoots)
 }
@@ -97,7 +97,7 @@ func (w *adoptWalk) isLinkedOutsideRoots(id content.ID) bool {
 	if !w.isNewList {
 		return false
 	}
-	target, _ := w.store.readLink(objectsName, id) // After an error, the next walk links the file.
+	target, _ := w.store.home.ReadLink(formatPath(objectsName, id)) // After an error, the next walk links the file.
 	return w.isOutsideRoots(target)
 }
 
@@ -111,7 +111,7 @@ func (w *adoptWalk) withdrawOutsideRoots() error {
 			return err
 		}
 		for _, id := range ids {
-			target, err := w.store.readLink(objectsName, id)
+			target, err := w.store.home.ReadLink(formatPath(objectsName, id))
 			if err != nil {
 				return err
 			}
@@ -127,16 +127,20 @@ func (w *adoptWalk) withdrawOutsideRoots() error {
 }
 
 // IsOwnCopy reports whether the open file has the object's name itself, and was not reached by a link.
-func (r *Reader) IsOwnCopy() bool { return r.hasName(r.store.formatPath(objectsName, r.object.ID)) }
+func (r *Reader) IsOwnCopy() bool { return r.hasName(r.formatPath()) }
 
 // IsInside reports whether the open file lies in one of directories. The owner of an adopted
 // tree can replace a file in it with a link to any other.
 func (r *Reader) IsInside(directories []string) bool {
-	path, err := filepath.EvalSymlinks(r.store.formatPath(objectsName, r.object.ID))
+	path, err := filepath.EvalSymlinks(r.formatPath())
 	roots, _ := resolveRoots(directories) // A missing directory contains nothing.
 	isInside := err == nil && isInsideRoots(path, roots) && r.hasName(path)
 	r.isAdopted.Store(isInside)
 	return isInside
+}
+
+func (r *Reader) formatPath() string {
+	return r.store.home.FormatPath(formatPath(objectsName, r.object.ID))
 }
 
 func (r *Reader) hasName(path string) bool {

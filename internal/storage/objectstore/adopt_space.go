@@ -47,8 +47,8 @@ func (w *adoptWalk) mayUseFreedReserve(file *adoptedFile, treeBytes int64) bool 
 
 // limitFreedReserve reduces what earlier walks have freed so that it leaves half of the reserve. Other writers may have used it since.
 func (s *Store) limitFreedReserve() {
-	availableBytes, totalBytes, _ := s.fileSystem.DiskSpace(s.directory)     // An error leaves nothing.
-	maxBytes := max(0, availableBytes-computeReserveBytes(totalBytes)/2) / 2 // For links, and for trees.
+	volume, _ := measureVolume(s.disk)                                                     // An error leaves nothing.
+	maxBytes := max(0, volume.AvailableBytes-computeReserveBytes(volume.TotalBytes)/2) / 2 // For links, and for trees.
 	s.freed = freedReserve{linkCount: min(s.freed.linkCount, maxBytes/blockSize), treeBytes: min(s.freed.treeBytes, maxBytes)}
 	if s.freed.linkCount == 0 {
 		s.withdrawnVersions = map[fileVersion]bool{}
@@ -87,6 +87,6 @@ func (w *adoptWalk) measureFreedReserve(id content.ID) freedReserve {
 	if w.store.CheckReserve(0) == nil {
 		return freedReserve{}
 	}
-	treeBytes, _ := w.store.measureFile(w.store.formatPath(treesName, id)) // A small file has none.
+	treeBytes, _ := w.store.measureFile(formatPath(treesName, id)) // A small file has none.
 	return freedReserve{linkCount: 1, treeBytes: treeBytes}
 }

@@ -11,13 +11,14 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // Batch writes objects that become durable together, in two sync rounds: one for their
 // contents and one for their names. It is not safe for concurrent use.
 type Batch struct {
 	store   *Store
-	writes  writeSet
+	writes  backend.Writer
 	entries []stagedObject
 	// existingPaths are the files that [Batch.AddStored] found.
 	existingPaths []string
@@ -39,7 +40,7 @@ type stagedObject struct {
 }
 
 // NewBatch returns an empty batch. The caller ends it with [Batch.Commit].
-func (s *Store) NewBatch() *Batch { return &Batch{store: s, writes: writeSet{store: s}} }
+func (s *Store) NewBatch() *Batch { return &Batch{store: s, writes: s.disk.NewWriter()} }
 
 // Add reads exactly object.Size bytes from data, in constant memory, into a temporary file.
 // The error wraps [content.ErrMismatch] if either hash differs, [io.ErrUnexpectedEOF] if data is
@@ -50,30 +51,27 @@ func (b *Batch) Add(object content.Object, data io.Reader) error { return b.add(
 func (b *Batch) add(object content.Object, data io.Reader, record *partRecord, restoredPath string) error {
 	err := object.Validate()
 	if err == nil {
-		err = b.store.reserveObject(object)
+		err = b.store.reserveObject(b.writes, object)
 	}
 	if err != nil {
 		b.store.DeletePart(Part{path: restoredPath})
 		return fmt.Errorf("store object %s: %w", object.ID, err)
 	}
 	staged := stagedObject{
-		object: object, dataPath: cmp.Or(restoredPath, b.store.newTemporaryPath()), isRestored: restoredPath != "",
+		object: object, dataPath: cmp.Or(restoredPath, newTemporaryPath()), isRestored: restoredPath != "",
 		lastValidEpoch: b.LastValidEpoch, isCancelled: new(atomic.Bool),
 	}
-	write := b.writes.writeSmall
+	write := writeSmall
 	if object.Size > maxTreelessSize {
-		staged.treePath, write = b.store.newTemporaryPath(), b.writes.writeLarge
+		staged.treePath, write = newTemporaryPath(), writeLarge
 	}
 	if record != nil {
 		staged.recordPath = staged.dataPath + partSuffix
 		b.store.partPaths.Store(staged.dataPath, true)
 		b.store.savePartRecord(staged.dataPath, record)
 	}
-	b.writes.limitOpenFiles()
-	fileCount := len(b.writes.files)
 	b.store.staged.Store(staged.dataPath, staged)
-	if err := cmp.Or(write(staged, cancellableReader{data, staged}), staged.checkCancelled()); err != nil {
-		b.writes.dropFiles(fileCount)
+	if err := cmp.Or(write(b.writes, staged, cancellableReader{data, staged}), staged.checkCancelled()); err != nil {
 		staged.isSuspended = record != nil && errors.Is(err, ErrSuspended)
 		b.store.discard(staged)
 		return fmt.Errorf("store object %s: %w", object.ID, markFull(err))
@@ -86,8 +84,8 @@ func (b *Batch) add(object content.Object, data io.Reader, record *partRecord, r
 // An adopted file does not qualify, since its owner may delete it. If there is no such copy,
 // [IsLost] is true of the error; if object misdescribes an intact copy, it wraps [content.ErrMismatch].
 func (b *Batch) AddStored(object content.Object) error {
-	path := b.store.formatPath(objectsName, object.ID)
-	if info, err := b.store.fileSystem.Lstat(path); err != nil {
+	path := formatPath(objectsName, object.ID)
+	if info, err := b.store.disk.Lstat(path); err != nil {
 		return b.store.classifyReadError(err)
 	} else if !info.Mode().IsRegular() {
 		return ErrNotFound
@@ -105,7 +103,7 @@ func (b *Batch) AddStored(object content.Object) error {
 	// operator who copied the file here its bytes too.
 	b.existingPaths = append(b.existingPaths, path)
 	if size > maxTreelessSize {
-		b.existingPaths = append(b.existingPaths, b.store.formatPath(treesName, object.ID))
+		b.existingPaths = append(b.existingPaths, formatPath(treesName, object.ID))
 	}
 	return nil
 }
@@ -125,47 +123,12 @@ func markFull(err error) error {
 	return err
 }
 
-func (w *writeSet) writeSmall(staged stagedObject, source io.Reader) error {
-	buffer := smallBufferPool.Get().(*[maxTreelessSize]byte)
-	defer smallBufferPool.Put(buffer)
-	data := buffer[:staged.object.Size]
-	if _, err := io.ReadFull(source, data); errors.Is(err, io.EOF) {
-		return io.ErrUnexpectedEOF
-	} else if err != nil {
-		return err
-	}
-	if err := compareObjects(content.DescribeBytes(data), staged.object); err != nil {
-		return err
-	}
-	return w.writeFile(staged.dataPath, data)
-}
-
-func (w *writeSet) writeLarge(staged stagedObject, source io.Reader) error {
-	openFile := w.store.fileSystem.Create
-	if staged.isRestored {
-		openFile = w.store.fileSystem.OpenForWrite
-	}
-	writer, unregister := registerPartWriter(staged.dataPath)
-	defer unregister()
-	file, err := w.openWith(openFile, staged.dataPath)
-	if err != nil {
-		return err
-	}
-	writer.file = file
-	sha256Hash := sha256.New()
-	id, err := w.writeTree(staged.treePath, io.TeeReader(source, io.MultiWriter(writer, sha256Hash)), staged.object.Size)
-	if err != nil {
-		return err
-	}
-	return compareObjects(content.Object{ID: id, SHA256: [32]byte(sha256Hash.Sum(nil)), Size: staged.object.Size}, staged.object)
-}
-
 // discard deletes the temporary files of staged and releases its reservation.
 func (s *Store) discard(staged stagedObject) {
 	s.staged.Delete(staged.dataPath)
 	s.partPaths.Delete(staged.dataPath)
 	for _, path := range staged.listPaths() {
-		_ = s.fileSystem.Remove(path) // The next start deletes what remains.
+		_ = s.disk.Remove(path) // The next start deletes what remains.
 	}
 	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
 }
@@ -185,8 +148,8 @@ func (o stagedObject) listPaths() []string {
 func (b *Batch) Commit(pin *Pin) error {
 	entries, existingPaths, finalPaths := b.entries, slices.Clone(b.existingPaths), b.existingPaths
 	b.entries, b.existingPaths = nil, nil
-	defer b.writes.close()
-	err := b.writes.sync()
+	defer b.writes.Close()
+	err := b.writes.Sync(nil)
 	if pin != nil {
 		err = errors.Join(err, pin.wait())
 	}
@@ -203,7 +166,7 @@ func (b *Batch) Commit(pin *Pin) error {
 		}
 	}
 	if err == nil {
-		err = cmp.Or(b.writes.syncNames(finalPaths, existingPaths...), cancelErr)
+		err = cmp.Or(b.writes.Sync(finalPaths, existingPaths...), cancelErr)
 	}
 	if err != nil {
 		return fmt.Errorf("commit %d objects: %w", len(entries), markFull(err))
@@ -224,17 +187,17 @@ func (s *Store) install(staged stagedObject, finalPaths []string) ([]string, err
 		return finalPaths, err
 	}
 	if staged.treePath != "" {
-		finalPaths = append(finalPaths, s.formatPath(treesName, id))
+		finalPaths = append(finalPaths, formatPath(treesName, id))
 		if err := s.replace(id, staged.treePath, finalPaths[len(finalPaths)-1], content.TreeSize(staged.object.Size)); err != nil {
 			return nil, err
 		}
 	}
-	path := s.formatPath(objectsName, id)
+	path := formatPath(objectsName, id)
 	if err := s.replace(id, staged.dataPath, path, staged.object.Size); err != nil {
 		return nil, err
 	}
 	if staged.recordPath != "" {
-		_ = s.fileSystem.Remove(staged.recordPath) // The next start deletes what remains.
+		_ = s.disk.Remove(staged.recordPath) // The next start deletes what remains.
 	}
 	s.staged.Delete(staged.dataPath)
 	s.partPaths.Delete(staged.dataPath)
@@ -248,10 +211,10 @@ func (s *Store) deleteQuarantined(id content.ID) {
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
 	// Since the commit, a failed read may have quarantined the intact copy.
-	if _, err := s.fileSystem.Lstat(s.formatPath(quarantineName, id)); err != nil {
+	if _, err := s.disk.Lstat(formatPath(quarantineName, id)); err != nil {
 		return
 	}
-	if _, err := s.fileSystem.Lstat(s.formatPath(objectsName, id)); err == nil {
+	if _, err := s.disk.Lstat(formatPath(objectsName, id)); err == nil {
 		_ = s.unlink(quarantineName, id) // A copy that remains only takes space.
 	}
 }

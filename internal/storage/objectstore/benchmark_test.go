@@ -16,12 +16,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // fsyncOnly is the real disk without syncfs.
-type fsyncOnly struct{ FileSystem }
+type fsyncOnly struct{ backend.FileSystem }
 
-func (fsyncOnly) OpenVolume(string) (File, error) { return nil, errors.ErrUnsupported }
+func (fsyncOnly) OpenVolume(string) (backend.File, error) { return nil, errors.ErrUnsupported }
 
 func requireNoError(b *testing.B, err error) {
 	b.Helper()
@@ -46,7 +47,7 @@ func startOtherWriter(b *testing.B) {
 }
 
 // benchmarkBatches times durable, pinned batches of new objects, one in each store at a time.
-func benchmarkBatches(b *testing.B, fileSystem FileSystem, storeCount, objectCount, size int) {
+func benchmarkBatches(b *testing.B, fileSystem backend.FileSystem, storeCount, objectCount, size int) {
 	stores, buffers := make([]*Store, storeCount), make([][]byte, storeCount)
 	for index := range stores {
 		var err error
@@ -86,10 +87,10 @@ func benchmarkBatches(b *testing.B, fileSystem FileSystem, storeCount, objectCou
 func BenchmarkSync(b *testing.B) {
 	variants := []struct {
 		name       string
-		fileSystem FileSystem
+		fileSystem backend.FileSystem
 	}{
-		{"fsync", fsyncOnly{OS}},
-		{"default", OS},
+		{"fsync", fsyncOnly{backend.OS}},
+		{"default", backend.OS},
 	}
 	for _, test := range []struct {
 		hasOtherWriter          bool
@@ -109,7 +110,7 @@ func BenchmarkSync(b *testing.B) {
 	}
 }
 
-func BenchmarkLargeObject(b *testing.B) { benchmarkBatches(b, OS, 1, 1, 512<<20) }
+func BenchmarkLargeObject(b *testing.B) { benchmarkBatches(b, backend.OS, 1, 1, 512<<20) }
 
 // BenchmarkRange opens an object and reads a random 4 KiB range with its proof, from the page cache.
 func BenchmarkRange(b *testing.B) {

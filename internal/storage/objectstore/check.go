@@ -8,6 +8,7 @@ import (
 	"io/fs"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // Check reads the whole file of id, copies it to observer, and returns its size if it hashes to
@@ -27,7 +28,7 @@ func (s *Store) Check(id content.ID, observer io.Writer) (size int64, err error)
 	size = info.Size()
 	comparer := treeComparer{}
 	if size > maxTreelessSize {
-		comparer.stored, err = s.fileSystem.Open(s.formatPath(treesName, id))
+		comparer.stored, err = s.disk.Open(formatPath(treesName, id))
 		if err == nil {
 			defer func() { _ = comparer.stored.Close() }() // Read-only.
 		} else {
@@ -76,7 +77,7 @@ func (r *observedReader) Read(buffer []byte) (int, error) {
 
 // treeComparer compares what [content.BuildTree] writes with the stored tree, if there is one.
 type treeComparer struct {
-	stored      File
+	stored      backend.File
 	buffer      []byte
 	isDifferent bool
 }
@@ -91,19 +92,19 @@ func (c *treeComparer) WriteAt(expected []byte, offset int64) (int, error) {
 }
 
 // rebuildTree is exempt from the quota: a full server must still answer audits.
-func (s *Store) rebuildTree(id content.ID, file File, size int64) error {
-	temporaryPath, path := s.newTemporaryPath(), s.formatPath(treesName, id)
-	defer func() { _ = s.fileSystem.Remove(temporaryPath) }() // Absent after the rename.
-	writes := writeSet{store: s}
-	defer writes.close()
-	actualID, err := writes.writeTree(temporaryPath, io.NewSectionReader(file, 0, size), size)
+func (s *Store) rebuildTree(id content.ID, file backend.File, size int64) error {
+	temporaryPath, path := newTemporaryPath(), formatPath(treesName, id)
+	defer func() { _ = s.disk.Remove(temporaryPath) }() // Absent after the rename.
+	writes := s.disk.NewWriter()
+	defer writes.Close()
+	actualID, err := writeTree(writes, temporaryPath, io.NewSectionReader(file, 0, size), size)
 	if err != nil {
 		return err
 	}
 	if actualID != id {
 		return fmt.Errorf("file changed while it was read: blake3=%s", actualID)
 	}
-	if err := writes.sync(); err != nil {
+	if err := writes.Sync(nil); err != nil {
 		return err
 	}
 	s.prefixLocks[id[0]].Lock()
@@ -116,14 +117,14 @@ func (s *Store) rebuildTree(id content.ID, file File, size int64) error {
 func (s *Store) quarantine(id content.ID, checked fs.FileInfo) {
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
-	path, quarantinePath := s.formatPath(objectsName, id), s.formatPath(quarantineName, id)
-	current, err := s.fileSystem.Stat(path)
+	path, quarantinePath := formatPath(objectsName, id), formatPath(quarantineName, id)
+	current, err := s.disk.Stat(path)
 	if err == nil && checked != nil && !isUnchanged(current, checked) {
 		return
 	}
 	s.openFiles.remove(id)
 	replacedBytes, _ := s.measureFile(quarantinePath) // Usually absent.
-	if err := s.rename(path, quarantinePath); err == nil {
+	if err := s.disk.Rename(path, quarantinePath); err == nil {
 		s.space.add(id[0], -replacedBytes)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		s.unmovable.Store(id, true)
@@ -133,12 +134,12 @@ func (s *Store) quarantine(id content.ID, checked fs.FileInfo) {
 // Restore hashes the quarantined file of id and gives it its name back if it is intact, as after a
 // transient read error. Only an error from observer, which is as in [Store.Check], is returned.
 func (s *Store) Restore(id content.ID, observer io.Writer) (isRestored bool, err error) {
-	path, quarantinePath := s.formatPath(objectsName, id), s.formatPath(quarantineName, id)
-	checked, err := s.fileSystem.Stat(quarantinePath)
+	path, quarantinePath := formatPath(objectsName, id), formatPath(quarantineName, id)
+	checked, err := s.disk.Stat(quarantinePath)
 	if err != nil || !checked.Mode().IsRegular() {
 		return false, nil
 	}
-	file, err := s.fileSystem.Open(quarantinePath)
+	file, err := s.disk.Open(quarantinePath)
 	if err != nil {
 		return false, nil
 	}
@@ -149,11 +150,11 @@ func (s *Store) Restore(id content.ID, observer io.Writer) (isRestored bool, err
 	}
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
-	current, err := s.fileSystem.Stat(quarantinePath)
-	if _, nameErr := s.fileSystem.Lstat(path); !errors.Is(nameErr, fs.ErrNotExist) || err != nil || !isUnchanged(current, checked) {
+	current, err := s.disk.Stat(quarantinePath)
+	if _, nameErr := s.disk.Lstat(path); !errors.Is(nameErr, fs.ErrNotExist) || err != nil || !isUnchanged(current, checked) {
 		return false, nil
 	}
-	return s.rename(quarantinePath, path) == nil, nil // If a crash undoes the rename, the next scrub repeats it.
+	return s.disk.Rename(quarantinePath, path) == nil, nil // If a crash undoes the rename, the next scrub repeats it.
 }
 
 func isUnchanged(current, checked fs.FileInfo) bool {

@@ -17,14 +17,14 @@ type DamagedCopy struct {
 // OpenDamaged opens the quarantined copy of object. The error wraps [ErrNotFound] if there is none.
 // A quarantined link does not qualify, since its target may now be a private file.
 func (s *Store) OpenDamaged(object content.Object) (*DamagedCopy, error) {
-	path := s.formatPath(quarantineName, object.ID)
+	path := formatPath(quarantineName, object.ID)
 	if _, isUnmovable := s.unmovable.Load(object.ID); isUnmovable {
-		path = s.formatPath(objectsName, object.ID)
+		path = formatPath(objectsName, object.ID)
 	}
-	if info, err := s.fileSystem.Lstat(path); err != nil || !info.Mode().IsRegular() {
+	if info, err := s.disk.Lstat(path); err != nil || !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("open damaged object %s: %w", object.ID, ErrNotFound)
 	}
-	file, err := s.fileSystem.Open(path)
+	file, err := s.disk.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("open damaged object %s: %w", object.ID, s.classifyReadError(err))
 	}

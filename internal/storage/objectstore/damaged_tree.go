@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // listSpans returns the largest spans that cover an object.
@@ -31,24 +32,26 @@ func (c *DamagedCopy) HasIntactTree() bool {
 // unverified candidates for each span that the stored tree does not prove. c does not use the new tree.
 func (c *DamagedCopy) RecoverTree(fetchProofs func(content.Span) iter.Seq[[]byte]) error {
 	s, object := c.reader.store, c.reader.object
-	temporaryPath := s.newTemporaryPath()
-	defer func() { _ = s.fileSystem.Remove(temporaryPath) }() // Absent after the rename.
-	writes := writeSet{store: s}
-	defer writes.close()
-	tree, err := writes.create(temporaryPath)
+	temporaryPath := newTemporaryPath()
+	defer func() { _ = s.disk.Remove(temporaryPath) }() // Absent after the rename.
+	writes := s.disk.NewWriter()
+	defer writes.Close()
+	err := fillFile(writes, writes.Create, temporaryPath, func(tree backend.File) error {
+		for span := range listSpans(object.Size) {
+			proof, err := c.findProof(span, fetchProofs(span))
+			if err == nil {
+				err = content.WriteProof(tree, object.Size, span, proof)
+			}
+			if err != nil {
+				return fmt.Errorf("recover tree of %s at offset=%d: %w", object.ID, span.Offset, err)
+			}
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	for span := range listSpans(object.Size) {
-		proof, err := c.findProof(span, fetchProofs(span))
-		if err == nil {
-			err = content.WriteProof(tree, object.Size, span, proof)
-		}
-		if err != nil {
-			return fmt.Errorf("recover tree of %s at offset=%d: %w", object.ID, span.Offset, err)
-		}
-	}
-	if err := writes.sync(); err != nil {
+	if err := writes.Sync(nil); err != nil {
 		return err
 	}
 	s.prefixLocks[object.ID[0]].Lock()
@@ -56,7 +59,7 @@ func (c *DamagedCopy) RecoverTree(fetchProofs func(content.Span) iter.Seq[[]byte
 	if hasFile, _ := s.hasAnyFile(object.ID); !hasFile { // An unreadable name gets no tree either.
 		return fmt.Errorf("recover tree of %s: %w", object.ID, ErrNotFound)
 	}
-	return s.replace(object.ID, temporaryPath, s.formatPath(treesName, object.ID), content.TreeSize(object.Size))
+	return s.replace(object.ID, temporaryPath, formatPath(treesName, object.ID), content.TreeSize(object.Size))
 }
 
 func (c *DamagedCopy) findProof(span content.Span, candidates iter.Seq[[]byte]) ([]byte, error) {

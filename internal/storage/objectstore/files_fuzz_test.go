@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
 )
@@ -24,7 +25,7 @@ func replaceSpan(data []byte, offset, removedCount uint16, inserted []byte) []by
 }
 
 // editFile replaces the contents of a file on disk, and reports whether they changed.
-func editFile(t *testing.T, disk objectstore.FileSystem, filePath string, edit func([]byte) []byte) bool {
+func editFile(t *testing.T, disk backend.FileSystem, filePath string, edit func([]byte) []byte) bool {
 	t.Helper()
 	file, err := disk.Open(filePath)
 	requireError(t, err, nil)
@@ -130,7 +131,7 @@ func FuzzDamagedAdoptIndexCostsOnlyHashing(f *testing.F) {
 		store := openStore(t, directory, objectstore.Options{})
 		_, err := adoptTree(t, store, tree)
 		requireError(t, err, nil)
-		editFile(t, objectstore.OS, filepath.Join(directory, "adopted.index1"), func(data []byte) []byte {
+		editFile(t, backend.OS, filepath.Join(directory, "adopted.index1"), func(data []byte) []byte {
 			return replaceSpan(data, offset, removedCount, inserted)
 		})
 		_, err = adoptTree(t, store, tree)

@@ -11,11 +11,11 @@ import (
 // MeasureQuarantined returns the space of the quarantined copy of object, with its tree, if
 // [Store.RepairInPlace] can reuse it, and otherwise 0.
 func (s *Store) MeasureQuarantined(object content.Object) int64 {
-	info, err := s.fileSystem.Lstat(s.formatPath(quarantineName, object.ID))
+	info, err := s.disk.Lstat(formatPath(quarantineName, object.ID))
 	if err != nil || !info.Mode().IsRegular() {
 		return 0
 	}
-	treeBytes, _ := s.measureFile(s.formatPath(treesName, object.ID)) // It is 0 for an absent tree.
+	treeBytes, _ := s.measureFile(formatPath(treesName, object.ID)) // It is 0 for an absent tree.
 	return roundToBlocks(info.Size()) + treeBytes
 }
 
@@ -35,9 +35,9 @@ func (s *Store) RepairInPlace(object content.Object, data io.Reader) error {
 	if isRestored, _ := s.Restore(object.ID, io.Discard); !isRestored { // Only the observer can fail.
 		return fmt.Errorf("repair object %s: %w after its damaged groups were written", object.ID, content.ErrMismatch)
 	}
-	writes := writeSet{store: s}
-	defer writes.close()
-	if err := writes.syncNames([]string{s.formatPath(objectsName, object.ID)}); err != nil {
+	writes := s.disk.NewWriter()
+	defer writes.Close()
+	if err := writes.Sync([]string{formatPath(objectsName, object.ID)}); err != nil {
 		return fmt.Errorf("repair object %s: %w", object.ID, err)
 	}
 	_, err = s.Check(object.ID, io.Discard) // It rebuilds a damaged tree.
@@ -50,7 +50,9 @@ func (s *Store) overwriteDamage(object content.Object, data io.Reader) error {
 		return err
 	}
 	defer damaged.Close()
-	file, err := s.fileSystem.OpenForWrite(s.formatPath(quarantineName, object.ID))
+	writes := s.disk.NewWriter()
+	defer writes.Close()
+	file, err := writes.Overwrite(formatPath(quarantineName, object.ID))
 	if err != nil {
 		return err
 	}

@@ -9,12 +9,13 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 const limitedInodeCount = 400
 
 // inodeLimitedDisk is the real disk, with limitedInodeCount inodes for the store's directory.
-type inodeLimitedDisk struct{ FileSystem }
+type inodeLimitedDisk struct{ backend.FileSystem }
 
 func (inodeLimitedDisk) CountInodes(path string) (freeCount, totalCount uint64) {
 	var usedCount uint64
@@ -30,7 +31,7 @@ func (d inodeLimitedDisk) DiskSpace(path string) (availableBytes, totalBytes int
 }
 
 func TestOneBatchLeavesTheReserveOfInodes(t *testing.T) {
-	directory, disk := t.TempDir(), inodeLimitedDisk{OS}
+	directory, disk := t.TempDir(), inodeLimitedDisk{backend.OS}
 	store, err := Open(directory, Options{FileSystem: disk})
 	if err != nil {
 		t.Fatal(err)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
 )
@@ -56,7 +57,7 @@ func TestPowerLossAtEveryMaintenanceWriteLosesNoLiveObject(t *testing.T) {
 
 // failingDisk is the real disk, which has links, until remainingCount mutations have succeeded.
 type failingDisk struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	remainingCount atomic.Int64
 }
 
@@ -67,7 +68,7 @@ func (d *failingDisk) mutate(perform func() error) error {
 	return perform()
 }
 
-func (d *failingDisk) Create(path string) (file objectstore.File, err error) {
+func (d *failingDisk) Create(path string) (file backend.File, err error) {
 	err = d.mutate(func() error { file, err = d.FileSystem.Create(path); return err })
 	return file, err
 }
@@ -90,7 +91,7 @@ func TestAdoptionThatStopsAtAnyWriteIsCompletedByTheNextWalk(t *testing.T) {
 	objects := []testObject{newObject(1, 10), newObject(2, 140_000), newObject(3, 30)}
 	tree := writeTree(t, objects)
 	for failureIndex := int64(0); ; failureIndex++ {
-		directory, disk := t.TempDir(), &failingDisk{FileSystem: objectstore.OS}
+		directory, disk := t.TempDir(), &failingDisk{FileSystem: backend.OS}
 		disk.remainingCount.Store(1 << 30)
 		store := openStore(t, directory, objectstore.Options{FileSystem: disk})
 		disk.remainingCount.Store(failureIndex)

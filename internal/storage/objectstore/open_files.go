@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // maxOpenFileSize bounds the disk space that a cached descriptor retains if another program deletes its file.
@@ -21,14 +22,14 @@ var maxOpenFileCount = descriptors.GetBudget().CachedObjectCount
 
 // sharedFile is an object's descriptor, with one reference for each [Reader] and one for [openFileCache].
 type sharedFile struct {
-	File
+	backend.File
 	info           fs.FileInfo
 	referenceCount atomic.Int64
 	// computedTree is the last tree that a reader has computed from the file, or nil.
 	computedTree atomic.Pointer[io.ReaderAt]
 }
 
-func newSharedFile(file File, info fs.FileInfo) *sharedFile {
+func newSharedFile(file backend.File, info fs.FileInfo) *sharedFile {
 	shared := &sharedFile{File: file, info: info}
 	shared.referenceCount.Store(1)
 	return shared
@@ -95,7 +96,7 @@ func (s *Store) acquireOpenFile(id content.ID) *sharedFile {
 	if file == nil {
 		return nil
 	}
-	current, err := s.fileSystem.Stat(s.formatPath(objectsName, id))
+	current, err := s.disk.Stat(formatPath(objectsName, id))
 	if err == nil && os.SameFile(current, file.info) && isUnchanged(current, file.info) && current.Mode() == file.info.Mode() {
 		return file
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // partSuffix, after the name of a temporary file, is the name of its partRecord.
@@ -29,7 +30,7 @@ type Part struct {
 	Object         content.Object
 	LastValidEpoch uint64
 	// File reads the Size bytes at path.
-	File       File
+	File       backend.File
 	Size       int64
 	ReceivedAt time.Time
 	path       string
@@ -44,9 +45,9 @@ func (b *Batch) AddResumable(object content.Object, data io.Reader, restored Par
 
 // savePartRecord ignores errors: without a record, the next start deletes the temporary file.
 func (s *Store) savePartRecord(dataPath string, record *partRecord) {
-	writes := writeSet{store: s}
-	defer writes.close()
-	_ = writes.writeFile(dataPath+partSuffix, sealRecord(signing.Encode(record)))
+	writes := s.disk.NewWriter()
+	defer writes.Close()
+	_ = writeFile(writes, dataPath+partSuffix, sealRecord(signing.Encode(record)))
 }
 
 // loadPart adds the temporary file at dataPath to s.parts, if it has an intact record and is not empty.
@@ -58,7 +59,7 @@ func (s *Store) loadPart(dataPath string) {
 		return
 	}
 	record, decodeErr := signing.Decode[partRecord](data)
-	info, err := s.fileSystem.Lstat(dataPath)
+	info, err := s.disk.Lstat(dataPath)
 	if decodeErr != nil || err != nil || info.Size() == 0 || info.Size() > record.Object.Size {
 		return
 	}
@@ -67,10 +68,10 @@ func (s *Store) loadPart(dataPath string) {
 	if part.Size <= record.RestoredSize {
 		part.ReceivedAt = time.UnixMilli(record.RestoredUnixMilli)
 	}
-	part.path = s.newTemporaryPath()
-	err = errors.Join(s.fileSystem.Rename(dataPath, part.path), s.fileSystem.Rename(dataPath+partSuffix, part.path+partSuffix))
+	part.path = newTemporaryPath()
+	err = errors.Join(s.disk.Rename(dataPath, part.path), s.disk.Rename(dataPath+partSuffix, part.path+partSuffix))
 	if err == nil {
-		part.File, err = s.fileSystem.Open(part.path)
+		part.File, err = s.disk.Open(part.path)
 	}
 	if err != nil {
 		s.DeletePart(part)
@@ -84,14 +85,14 @@ func (s *Store) loadPart(dataPath string) {
 func (s *Store) DeletePart(part Part) {
 	if part.path != "" {
 		s.partPaths.Delete(part.path)
-		_ = errors.Join(s.fileSystem.Remove(part.path), s.fileSystem.Remove(part.path+partSuffix)) // The next start finds what remains.
+		_ = errors.Join(s.disk.Remove(part.path), s.disk.Remove(part.path+partSuffix)) // The next start finds what remains.
 	}
 }
 
 // measureParts returns the bytes that the files of s.partPaths have so far.
 func (s *Store) measureParts() (byteCount int64) {
 	for path := range s.partPaths.Range {
-		if info, err := s.fileSystem.Lstat(path.(string)); err == nil {
+		if info, err := s.disk.Lstat(path.(string)); err == nil {
 			byteCount += info.Size()
 		}
 	}

@@ -64,7 +64,7 @@ type Pin struct {
 }
 
 func (s *Store) loadPins() error {
-	names, err := s.list(s.join(pinsName))
+	names, err := s.disk.List(pinsName)
 	s.pins.entries = make(map[string]*pinEntry, len(names))
 	for _, name := range names {
 		s.indexPin(s.recoverPin(name))
@@ -78,7 +78,7 @@ func (s *Store) indexPin(name string) {
 	if err != nil {
 		return
 	}
-	byteCount, _ := s.measureFile(s.join(pinsName, name)) // An unreadable file counts nothing.
+	byteCount, _ := s.measureFile(formatPinPath(name)) // An unreadable file counts nothing.
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
 	if s.pins.entries[name] == nil {
@@ -94,12 +94,12 @@ func (s *Store) recoverPin(name string) string {
 	if !isUnsynced {
 		return name
 	}
-	path := s.join(pinsName, name)
+	path := formatPinPath(name)
 	_, err := s.readRecord(path)
-	if errors.Is(err, ErrDamaged) && durable.ClassifyReadError(err) == durable.ReadDamaged && s.fileSystem.Remove(path) == nil {
+	if errors.Is(err, ErrDamaged) && durable.ClassifyReadError(err) == durable.ReadDamaged && s.disk.Remove(path) == nil {
 		return ""
 	}
-	if err == nil && s.fileSystem.Sync([]string{path}) == nil && s.fileSystem.Rename(path, s.join(pinsName, finalName)) == nil {
+	if err == nil && s.disk.NewWriter().Sync(nil, path) == nil && s.disk.Rename(path, formatPinPath(finalName)) == nil {
 		return finalName
 	}
 	return name
@@ -136,7 +136,7 @@ func (s *Store) Pin(uploadEpoch, lastValidEpoch uint64, ids []content.ID, condit
 	go func() {
 		defer close(pin.done)
 		defer s.pins.deletion.RUnlock()
-		_, pin.err, _ = s.pins.writes.Do(name, func() (any, error) { return nil, s.writePin(s.join(pinsName, name), data, sealed) })
+		_, pin.err, _ = s.pins.writes.Do(name, func() (any, error) { return nil, s.writePin(formatPinPath(name), data, sealed) })
 	}()
 	return pin
 }
@@ -148,21 +148,21 @@ func (s *Store) writePin(path string, data, sealed []byte) error {
 	if err != nil && !IsLost(err) {
 		return err
 	}
-	writes := writeSet{store: s}
-	defer writes.close()
+	writes := s.disk.NewWriter()
+	defer writes.Close()
 	if err == nil && bytes.Equal(stored, data) {
-		return writes.syncNames([]string{path}, path)
+		return writes.Sync([]string{path}, path)
 	}
 	unsyncedPath := path + unsyncedSuffix
-	err = writes.writeFile(unsyncedPath, sealed)
+	err = writeFile(writes, unsyncedPath, sealed)
 	if err == nil {
-		err = writes.syncNames([]string{unsyncedPath})
+		err = writes.Sync([]string{unsyncedPath})
 	}
 	if err == nil {
-		err = s.fileSystem.Rename(unsyncedPath, path)
+		err = s.disk.Rename(unsyncedPath, path)
 	}
 	if err != nil {
-		_ = s.fileSystem.Remove(unsyncedPath) // Otherwise the next start recovers it.
+		_ = s.disk.Remove(unsyncedPath) // Otherwise the next start recovers it.
 	}
 	return err
 }
@@ -229,12 +229,12 @@ func (s *Store) restoreUploadTime(name string, orphans []content.ID) (isRestored
 	if !isUndated || len(orphans) == 0 {
 		return false
 	}
-	newest, err := s.fileSystem.Lstat(s.join(pinsName, name))
+	newest, err := s.disk.Lstat(formatPinPath(name))
 	if err != nil {
 		return false
 	}
 	for _, id := range orphans {
-		if info, err := s.fileSystem.Lstat(s.formatPath(objectsName, id)); err == nil && info.ModTime().After(newest.ModTime()) {
+		if info, err := s.disk.Lstat(formatPath(objectsName, id)); err == nil && info.ModTime().After(newest.ModTime()) {
 			newest = info
 		}
 	}
@@ -267,7 +267,7 @@ func (s *Store) PinCount() int {
 }
 
 func (s *Store) readPin(name string) ([]content.ID, error) {
-	data, err := s.readRecord(s.join(pinsName, name))
+	data, err := s.readRecord(formatPinPath(name))
 	if err != nil {
 		return nil, fmt.Errorf("read pin %s: %w", name, err)
 	}
@@ -360,10 +360,12 @@ func (s *Store) removePinLocked(name string) error {
 	if entry == nil || entry.openCount > 0 {
 		return nil
 	}
-	if err := s.fileSystem.Remove(s.join(pinsName, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.disk.Remove(formatPinPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("release pin: %w", err)
 	}
 	delete(s.pins.entries, name)
 	s.space.storedBytes.Add(-entry.byteCount)
 	return nil
 }
+
+func formatPinPath(name string) string { return pinsName + "/" + name }

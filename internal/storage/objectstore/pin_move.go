@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // MovePins durably moves every pin of dataDirectory, whose store is closed, into targetDirectory. No pin then
@@ -15,7 +16,7 @@ func MovePins(dataDirectory, targetDirectory string) error {
 	if err := durable.MakeDirectory(targetDirectory); err != nil {
 		return fmt.Errorf("move pins to %s: %w", targetDirectory, err)
 	}
-	_, err := movePinFiles(OS, filepath.Join(dataDirectory, pinsName), targetDirectory)
+	_, err := movePinFiles(backend.OS, filepath.Join(dataDirectory, pinsName), targetDirectory)
 	return err
 }
 
@@ -23,10 +24,8 @@ func MovePins(dataDirectory, targetDirectory string) error {
 func (s *Store) RestorePins(directory string) error {
 	s.pins.deletion.Lock()
 	defer s.pins.deletion.Unlock()
-	if err := s.fileSystem.Mkdir(s.join(pinsName)); err != nil && !errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("restore pins: %w", err)
-	}
-	names, err := movePinFiles(s.fileSystem, directory, s.join(pinsName))
+	s.disk.NewWriter().MakeDirectory(pinsName)
+	names, err := movePinFiles(s.fileSystem, directory, s.home.FormatPath(pinsName))
 	for _, name := range names {
 		s.indexPin(s.recoverPin(name))
 	}
@@ -34,7 +33,7 @@ func (s *Store) RestorePins(directory string) error {
 }
 
 // movePinFiles returns the names that it has moved, also with an error. An absent source has no pins.
-func movePinFiles(fileSystem FileSystem, source, target string) (moved []string, err error) {
+func movePinFiles(fileSystem backend.FileSystem, source, target string) (moved []string, err error) {
 	names, err := fileSystem.List(source)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

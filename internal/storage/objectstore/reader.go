@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // smallBufferPool holds buffers for a whole object that has no stored tree.
@@ -50,8 +51,8 @@ func (s *Store) Open(object content.Object) (*Reader, error) {
 	return &Reader{store: s, object: object, file: file, wasOpen: wasOpen}, nil
 }
 
-func (s *Store) openObject(id content.ID) (File, fs.FileInfo, error) {
-	file, err := s.fileSystem.Open(s.formatPath(objectsName, id))
+func (s *Store) openObject(id content.ID) (backend.File, fs.FileInfo, error) {
+	file, err := s.disk.Open(formatPath(objectsName, id))
 	if err == nil {
 		var info fs.FileInfo
 		info, err = file.Stat()
@@ -70,7 +71,7 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return r.file.ReadAt(buffer, offset)
 }
 
-// File returns the descriptor, for sendfile. It is nil under a test's [FileSystem].
+// File returns the descriptor, for sendfile. It is nil under a test's [backend.FileSystem].
 func (r *Reader) File() *os.File {
 	file, _ := r.file.File.(*os.File)
 	return file
@@ -122,7 +123,7 @@ func (r *treeReader) load() (tree io.ReaderAt, err error) {
 	case r.tree != nil:
 		return r.tree, nil
 	case r.object.Size > maxTreelessSize:
-		tree, err = r.store.fileSystem.Open(r.store.formatPath(treesName, r.object.ID))
+		tree, err = r.store.disk.Open(formatPath(treesName, r.object.ID))
 	default:
 		tree, err = r.compute()
 	}

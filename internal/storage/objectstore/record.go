@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 const (
@@ -30,7 +31,7 @@ func unsealRecord(sealed []byte) ([]byte, error) {
 }
 
 func (s *Store) readRecord(path string) ([]byte, error) {
-	file, err := s.fileSystem.Open(path)
+	file, err := s.disk.Open(path)
 	if err != nil {
 		return nil, s.classifyReadError(err)
 	}
@@ -54,9 +55,9 @@ func retryRead[T any](read func(string) (T, error), name string) (result T, err 
 // LoadRecord returns what [Store.SaveRecord] saved under name. The error wraps [ErrNotFound] if
 // there is nothing, and [ErrDamaged] if the checksum fails.
 func (s *Store) LoadRecord(name string) ([]byte, error) {
-	data, err := retryRead(s.readRecord, s.join(name))
+	data, err := retryRead(s.readRecord, name)
 	if err != nil {
-		return nil, fmt.Errorf("load %s: %w", s.join(name), err)
+		return nil, fmt.Errorf("load %s: %w", s.home.FormatPath(name), err)
 	}
 	return data, nil
 }
@@ -64,30 +65,29 @@ func (s *Store) LoadRecord(name string) ([]byte, error) {
 // SaveRecord atomically and durably replaces a small, checksummed file in the store's directory.
 // It is exempt from the quota.
 func (s *Store) SaveRecord(name string, data []byte) error {
-	temporaryPath := s.newTemporaryPath()
-	writes := writeSet{store: s}
-	if err := writes.writeFile(temporaryPath, sealRecord(data)); err != nil {
-		writes.close()
-		_ = s.fileSystem.Remove(temporaryPath) // The next start deletes what remains.
-		return fmt.Errorf("save %s: %w", s.join(name), err)
+	temporaryPath := newTemporaryPath()
+	writes := s.disk.NewWriter()
+	if err := writeFile(writes, temporaryPath, sealRecord(data)); err != nil {
+		writes.Close()
+		_ = s.disk.Remove(temporaryPath) // The next start deletes what remains.
+		return fmt.Errorf("save %s: %w", s.home.FormatPath(name), err)
 	}
-	return writes.publishFile(temporaryPath, s.join(name))
+	return s.publishFile(writes, temporaryPath, name)
 }
 
-// publishFile durably replaces path with the set's temporary file, or deletes that file. It closes the set.
-func (w *writeSet) publishFile(temporaryPath, path string) error {
-	defer w.close()
-	s := w.store
-	err := w.sync()
+// publishFile durably replaces name with the temporary file of writes, or deletes that file. It closes writes.
+func (s *Store) publishFile(writes backend.Writer, temporaryPath, name string) error {
+	defer writes.Close()
+	err := writes.Sync(nil)
 	if err == nil {
-		err = s.rename(temporaryPath, path)
+		err = s.disk.Rename(temporaryPath, name)
 	}
 	if err == nil {
-		err = w.syncNames([]string{path})
+		err = writes.Sync([]string{name})
 	}
 	if err != nil {
-		_ = s.fileSystem.Remove(temporaryPath) // The next start deletes what remains.
-		return fmt.Errorf("save %s: %w", path, err)
+		_ = s.disk.Remove(temporaryPath) // The next start deletes what remains.
+		return fmt.Errorf("save %s: %w", s.home.FormatPath(name), err)
 	}
 	return nil
 }

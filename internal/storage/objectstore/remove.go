@@ -96,7 +96,7 @@ var fileKinds = []string{objectsName, treesName, quarantineName}
 
 func (s *Store) hasAnyFile(id content.ID) (hasFile bool, firstErr error) {
 	for _, kind := range fileKinds {
-		if _, err := s.fileSystem.Lstat(s.formatPath(kind, id)); err == nil {
+		if _, err := s.disk.Lstat(formatPath(kind, id)); err == nil {
 			return true, nil
 		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 			firstErr = cmp.Or(firstErr, err)

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 // lstatErrorDisk fails each Lstat with err, unless err is nil.
 type lstatErrorDisk struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	err error
 }
 
@@ -23,7 +24,7 @@ func (d *lstatErrorDisk) Lstat(path string) (fs.FileInfo, error) {
 }
 
 func TestRemoveReportsAFailedLstat(t *testing.T) {
-	disk := &lstatErrorDisk{FileSystem: objectstore.OS}
+	disk := &lstatErrorDisk{FileSystem: backend.OS}
 	store, object := openStore(t, t.TempDir(), objectstore.Options{FileSystem: disk}), newObject(1, 100)
 	requireError(t, putObjects(store, 5, object), nil)
 	disk.err = syscall.EIO

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 const (
@@ -29,6 +30,15 @@ func computeReserveBytes(totalBytes int64) int64 {
 
 func isInodeReserveReached(freeCount, totalCount uint64) bool {
 	return freeCount < min(totalCount/reserveDivisor, maxReserveInodeCount)
+}
+
+// measureVolume finds no bytes available at the reserve of inodes.
+func measureVolume(disk backend.Backend) (backend.Space, error) {
+	volume, err := disk.MeasureSpace()
+	if isInodeReserveReached(volume.FreeInodeCount, volume.TotalInodeCount) {
+		volume.AvailableBytes = 0
+	}
+	return volume, err
 }
 
 // space counts bytes without reading the object directories.
@@ -71,17 +81,16 @@ func Footprint(size int64) int64 {
 func (s *Store) RefreshSpace() error {
 	storedBytes := s.space.storedBytes.Load()
 	cacheBytes, partBytes := s.space.getCacheBytes(), s.measureParts()
-	availableBytes, totalBytes, err := s.fileSystem.DiskSpace(s.directory)
+	volume, err := measureVolume(s.disk)
 	if err != nil {
-		return fmt.Errorf("measure free space of %s: %w", s.directory, errors.Join(s.checkMounted(), err))
+		return err
 	}
 	cacheBytes = min(cacheBytes, s.space.getCacheBytes()) // Bytes that it has just freed must not count twice.
 	partBytes = min(partBytes, s.measureParts())          // The reservations include these bytes.
-	freeCount, totalCount := s.fileSystem.CountInodes(s.directory)
-	s.space.isLowOnInodes.Store(totalCount > 0 && freeCount < maxReserveInodeCount+maxPendingInodeCount)
+	s.space.isLowOnInodes.Store(volume.TotalInodeCount > 0 && volume.FreeInodeCount < maxReserveInodeCount+maxPendingInodeCount)
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	s.space.diskLimitBytes = storedBytes + cacheBytes + partBytes + availableBytes - computeReserveBytes(totalBytes)
+	s.space.diskLimitBytes = storedBytes + cacheBytes + partBytes + volume.AvailableBytes - computeReserveBytes(volume.TotalBytes)
 	return nil
 }
 
@@ -128,7 +137,7 @@ func (s *Store) ShrinkCache() {
 
 // HasSpareInodes reports whether twice the reserve of inodes is free. Optional files leave that, so that they do not make the server full.
 func (s *Store) HasSpareInodes() bool {
-	freeCount, totalCount := s.fileSystem.CountInodes(s.directory)
+	freeCount, totalCount := s.fileSystem.CountInodes(s.home.FormatPath(""))
 	return !isInodeReserveReached(freeCount/2, totalCount)
 }
 
@@ -154,23 +163,19 @@ func (s *Store) CheckReserve(byteCount int64) error {
 
 // reserveObject reserves the space of object. Near the reserve of inodes it also counts those, after
 // it has created the directories that a commit would, so that each writer exceeds the reserve by at most one object.
-func (s *Store) reserveObject(object content.Object) error {
-	if s.space.isLowOnInodes.Load() && !isInodeReserveReached(s.fileSystem.CountInodes(s.directory)) {
-		s.createPrefixDirectory(objectsName, object.ID)
-		if HasStoredTree(object.Size) {
-			s.createPrefixDirectory(treesName, object.ID)
-		}
-	} else if s.space.isLowOnInodes.Load() {
+func (s *Store) reserveObject(writes backend.Writer, object content.Object) error {
+	if !s.space.isLowOnInodes.Load() {
+		return s.reserve(Footprint(object.Size))
+	}
+	if volume, _ := measureVolume(s.disk); volume.AvailableBytes == 0 {
 		_ = s.RefreshSpace() // It finds no space available. The write reports a disk error.
+	} else {
+		writes.MakeDirectory(formatPrefixPath(objectsName, object.ID[0]))
+		if HasStoredTree(object.Size) {
+			writes.MakeDirectory(formatPrefixPath(treesName, object.ID[0]))
+		}
 	}
 	return s.reserve(Footprint(object.Size))
-}
-
-func (s *Store) createPrefixDirectory(kind string, id content.ID) {
-	directory := s.formatPrefixPath(kind, id[0])
-	if _, isSynced := s.syncedDirectories.Load(directory); !isSynced {
-		_ = s.createIn(directory, func() error { return s.fileSystem.Mkdir(directory) }) // It may exist. The commit reports a failure.
-	}
 }
 
 // reserve takes byteCount from the available space, and from surplus copies if that is too small.
@@ -201,7 +206,7 @@ func (s *space) add(prefix byte, byteCount int64) {
 
 // measureFile returns what the file at path counts against the quota. A link counts nothing.
 func (s *Store) measureFile(path string) (byteCount int64, err error) {
-	info, err := s.fileSystem.Lstat(path)
+	info, err := s.disk.Lstat(path)
 	if err != nil || !info.Mode().IsRegular() {
 		return 0, err
 	}
@@ -212,7 +217,7 @@ func (s *Store) measureFile(path string) (byteCount int64, err error) {
 func (s *Store) replace(id content.ID, oldPath, newPath string, size int64) error {
 	s.openFiles.remove(id)
 	replacedBytes, _ := s.measureFile(newPath) // Usually absent.
-	if err := s.rename(oldPath, newPath); err != nil {
+	if err := s.disk.Rename(oldPath, newPath); err != nil {
 		return err
 	}
 	s.space.add(id[0], roundToBlocks(size)-replacedBytes)
@@ -222,12 +227,12 @@ func (s *Store) replace(id content.ID, oldPath, newPath string, size int64) erro
 // unlink removes one file of id, if it exists. The caller holds the prefix lock of id.
 func (s *Store) unlink(kind string, id content.ID) error {
 	s.openFiles.remove(id) // An open descriptor would retain the disk space.
-	path := s.formatPath(kind, id)
+	path := formatPath(kind, id)
 	byteCount, err := s.measureFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := s.fileSystem.Remove(path); err != nil {
+	if err := s.disk.Remove(path); err != nil {
 		return err
 	}
 	s.space.add(id[0], -byteCount)
@@ -246,7 +251,7 @@ func (s *Store) Recount(prefix byte) error {
 			return fmt.Errorf("count stored bytes: %w", err)
 		}
 		for _, id := range ids {
-			byteCount, _ := s.measureFile(s.formatPath(kind, id)) // An unreadable file counts nothing.
+			byteCount, _ := s.measureFile(formatPath(kind, id)) // An unreadable file counts nothing.
 			totalBytes += byteCount
 		}
 	}

@@ -3,15 +3,16 @@
 //
 // Invariant: a file gets its final name only after its bytes were checked and synced, so a crash
 // never leaves a partial object. Bytes may still rot afterwards: [Reader] verifies nothing, and
-// [Store.Check] moves a damaged file out of the way. The store never creates its own directory,
-// because a missing one is an unmounted disk.
+// [Store.Check] moves a damaged file out of the way.
 package objectstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -24,6 +25,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 const (
@@ -47,8 +49,6 @@ var (
 	ErrDamaged = errors.New("stored file is damaged")
 	// ErrFull is wrapped by the error for a write that exceeds the quota or the disk's reserve.
 	ErrFull = errors.New("storage is full")
-	// ErrUnmounted is wrapped by the error for an operation while the store's directory is missing.
-	ErrUnmounted = errors.New("data directory is missing")
 )
 
 // temporaryNumber names the newest temporary file of this process. After a reload, a write of the previous store may still create one.
@@ -59,22 +59,22 @@ type Options struct {
 	// QuotaBytes bounds objects, trees, pins, quarantined and temporary files; 0 is no bound.
 	QuotaBytes int64
 	// FileSystem replaces the real disk in tests.
-	FileSystem FileSystem
+	FileSystem backend.FileSystem
 	// Evict, if set, is called before a write fails with [ErrFull], and tries to make requiredBytes available.
 	Evict func(requiredBytes int64)
 }
 
 // Store is an object directory. It is safe for concurrent use by one process.
 type Store struct {
-	directory  string
-	fileSystem FileSystem
+	disk backend.Backend
+	// home is disk, with its links. fileSystem reads the adopted trees.
+	home       *backend.Directory
+	fileSystem backend.FileSystem
 	space      space
 	openFiles  *openFileCache
 
 	// prefixLocks order the renames and removals in one prefix with its usage counter.
 	prefixLocks [PrefixCount]sync.Mutex
-	// syncedDirectories has the directories whose own entries are known to be durable.
-	syncedDirectories sync.Map
 	// staged has each stagedObject that is being written or awaits its commit, by dataPath.
 	staged sync.Map
 	// unmovable has the IDs of damaged files that could not be quarantined.
@@ -95,15 +95,14 @@ type Store struct {
 // Open opens the store in an existing directory, and deletes the temporary files of an earlier
 // process, except those of [Store.TakeParts]. It does not read the object directories and creates no file, so it works on a full disk.
 func Open(directory string, options Options) (*Store, error) {
-	store := &Store{directory: filepath.Clean(directory), fileSystem: options.FileSystem, openFiles: newOpenFileCache()}
-	if store.fileSystem == nil {
-		store.fileSystem = OS
-	}
+	fileSystem := cmp.Or(options.FileSystem, backend.OS)
+	home := backend.NewDirectory(fileSystem, directory)
+	store := &Store{disk: home, home: home, fileSystem: fileSystem, openFiles: newOpenFileCache()}
 	store.space.quotaBytes, store.space.evict = options.QuotaBytes, options.Evict
-	if err := store.checkMounted(); err != nil {
+	if err := store.disk.CheckMounted(); err != nil {
 		return nil, err
 	}
-	names, err := store.list(store.join(temporaryName))
+	names, err := store.disk.List(temporaryName)
 	if err != nil {
 		return nil, fmt.Errorf("open object store: %w", err)
 	}
@@ -117,71 +116,35 @@ func Open(directory string, options Options) (*Store, error) {
 	slices.Sort(names) // Each temporary file precedes its record.
 	for _, name := range names {
 		if _, hasRecord := slices.BinarySearch(names, name+partSuffix); hasRecord {
-			store.loadPart(store.join(temporaryName, name))
+			store.loadPart(path.Join(temporaryName, name))
 		}
-		_ = store.fileSystem.Remove(store.join(temporaryName, name)) // A read-only disk still serves.
+		_ = store.disk.Remove(path.Join(temporaryName, name)) // A read-only disk still serves.
 	}
 	if err := store.loadPins(); err != nil {
 		return nil, fmt.Errorf("open object store: %w", err)
 	}
-	_, err = store.fileSystem.Lstat(store.join(adoptedRootsName))
+	_, err = store.disk.Lstat(adoptedRootsName)
 	store.hasEverAdopted.Store(!errors.Is(err, fs.ErrNotExist))
 	return store, store.RefreshSpace()
 }
 
-func (s *Store) join(names ...string) string {
-	return filepath.Join(append([]string{s.directory}, names...)...)
+// FormatObjectPath returns the file in which the store in directory keeps the object id.
+func FormatObjectPath(directory string, id content.ID) string {
+	return filepath.Join(directory, formatPath(objectsName, id))
 }
 
-// formatPath returns the path of the object, the tree or the quarantined file of id.
-func (s *Store) formatPath(kind string, id content.ID) string {
+// formatPath returns the backend's name of the object, the tree or the quarantined file of id.
+func formatPath(kind string, id content.ID) string {
 	name := id.String()
-	return s.directory + separator + kind + separator + name[:2] + separator + name
+	return kind + "/" + name[:2] + "/" + name
 }
 
-func (s *Store) formatPrefixPath(kind string, prefix byte) string {
-	return s.join(kind, fmt.Sprintf("%02x", prefix))
+func formatPrefixPath(kind string, prefix byte) string {
+	return fmt.Sprintf("%s/%02x", kind, prefix)
 }
 
-func (s *Store) newTemporaryPath() string {
-	return s.join(temporaryName, strconv.FormatUint(temporaryNumber.Add(1), 10))
-}
-
-func (s *Store) checkMounted() error {
-	if _, err := s.fileSystem.Stat(s.directory); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnmounted, err)
-	}
-	return nil
-}
-
-// list treats a missing directory as empty, since directories are created on first use.
-func (s *Store) list(directory string) ([]string, error) {
-	names, err := s.fileSystem.List(directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, s.checkMounted()
-	}
-	return names, err
-}
-
-// createIn runs create, which makes an entry at path, and creates path's directories if needed.
-func (s *Store) createIn(path string, create func() error) error {
-	err := create()
-	if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	directory := filepath.Dir(path)
-	if directory == s.directory {
-		return fmt.Errorf("%w: %w", ErrUnmounted, err)
-	}
-	s.syncedDirectories.Delete(directory)
-	if err := s.createIn(directory, func() error { return s.fileSystem.Mkdir(directory) }); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return create()
-}
-
-func (s *Store) rename(oldPath, newPath string) error {
-	return s.createIn(newPath, func() error { return s.fileSystem.Rename(oldPath, newPath) })
+func newTemporaryPath() string {
+	return path.Join(temporaryName, strconv.FormatUint(temporaryNumber.Add(1), 10))
 }
 
 // classifyReadError tells a fault of the file from a condition that passes by itself. The
@@ -191,7 +154,7 @@ func (s *Store) classifyReadError(err error) error {
 	if durable.ClassifyReadError(err) == durable.ReadPostponed {
 		return err
 	}
-	if mountErr := s.checkMounted(); mountErr != nil {
+	if mountErr := s.disk.CheckMounted(); mountErr != nil {
 		return mountErr
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -206,7 +169,7 @@ func IsLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(er
 // Has reports whether a file of the object's size has its name. It reads no content. An error
 // means that the answer is unknown for now.
 func (s *Store) Has(object content.Object) (bool, error) {
-	info, err := s.fileSystem.Stat(s.formatPath(objectsName, object.ID))
+	info, err := s.disk.Stat(formatPath(objectsName, object.ID))
 	if err != nil {
 		err = s.classifyReadError(err)
 		if !IsLost(err) {
@@ -220,13 +183,13 @@ func (s *Store) Has(object content.Object) (bool, error) {
 
 // IsAbsent reports whether nothing has the name of id, not even a file of the wrong size.
 func (s *Store) IsAbsent(id content.ID) bool {
-	_, err := s.fileSystem.Stat(s.formatPath(objectsName, id))
+	_, err := s.disk.Stat(formatPath(objectsName, id))
 	return errors.Is(err, fs.ErrNotExist)
 }
 
 // IsTreeAbsent reports whether no tree of id is stored, as for every small object.
 func (s *Store) IsTreeAbsent(id content.ID) bool {
-	_, err := s.fileSystem.Lstat(s.formatPath(treesName, id))
+	_, err := s.disk.Lstat(formatPath(treesName, id))
 	return errors.Is(err, fs.ErrNotExist)
 }
 
@@ -235,7 +198,7 @@ func (s *Store) IsTreeAbsent(id content.ID) bool {
 func (s *Store) Fingerprint() signing.Hash {
 	var times []byte
 	for prefix := range PrefixCount {
-		if info, err := s.fileSystem.Stat(s.formatPrefixPath(objectsName, byte(prefix))); err == nil {
+		if info, err := s.disk.Stat(formatPrefixPath(objectsName, byte(prefix))); err == nil {
 			times = binary.BigEndian.AppendUint64(append(times, byte(prefix)), uint64(info.ModTime().UnixNano()))
 		}
 	}
@@ -246,7 +209,7 @@ func (s *Store) Fingerprint() signing.Hash {
 func (s *Store) List(prefix byte) ([]content.ID, error) { return s.listIDs(objectsName, prefix) }
 
 func (s *Store) listIDs(kind string, prefix byte) ([]content.ID, error) {
-	names, err := s.list(s.formatPrefixPath(kind, prefix))
+	names, err := s.disk.List(formatPrefixPath(kind, prefix))
 	slices.Sort(names)
 	ids := make([]content.ID, 0, len(names))
 	for _, name := range names {
@@ -255,4 +218,16 @@ func (s *Store) listIDs(kind string, prefix byte) ([]content.ID, error) {
 		}
 	}
 	return ids, err
+}
+
+// CheckAccess returns the error of the first directory of the store in which this process may not create a file.
+func (s *Store) CheckAccess() error {
+	directories := []string{pinsName, temporaryName}
+	for _, kind := range fileKinds {
+		directories = append(directories, kind)
+		for prefix := range PrefixCount {
+			directories = append(directories, formatPrefixPath(kind, byte(prefix)))
+		}
+	}
+	return s.home.CheckAccess(directories)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
 )
@@ -217,11 +218,11 @@ func TestDamageOnAReadOnlyDiskIsRemembered(t *testing.T) {
 func TestMissingDirectoryIsNeverCreated(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "data")
 	_, err := objectstore.Open(directory, objectstore.Options{})
-	requireError(t, err, objectstore.ErrUnmounted)
+	requireError(t, err, backend.ErrUnmounted)
 	requireError(t, os.Mkdir(directory, 0o755), nil)
 	store := openStore(t, directory, objectstore.Options{})
 	requireError(t, os.Remove(directory), nil)
-	requireError(t, putObjects(store, 5, newObject(1, 100)), objectstore.ErrUnmounted)
+	requireError(t, putObjects(store, 5, newObject(1, 100)), backend.ErrUnmounted)
 	_, err = os.Stat(directory)
 	requireError(t, err, os.ErrNotExist)
 	if store.PinCount() != 0 {

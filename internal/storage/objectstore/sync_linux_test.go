@@ -9,13 +9,14 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
 )
 
 // The syncfs of procfs does nothing, as that of FUSE may.
 func TestVolumeSyncIsRefusedOnAnUnlistedFileSystem(t *testing.T) {
-	_, err := objectstore.OS.OpenVolume("/proc")
+	_, err := backend.OS.OpenVolume("/proc")
 	requireError(t, err, errors.ErrUnsupported)
 }
 

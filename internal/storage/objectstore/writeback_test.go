@@ -8,28 +8,29 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 // writebackDisk models Linux after another process has seen a writeback error: only the descriptors
 // that were open at the time report it. The first write fails in this way.
 type writebackDisk struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	hasFailed atomic.Bool
 }
 
 type writebackFile struct {
-	objectstore.File
+	backend.File
 	disk            *writebackDisk
 	predatesFailure bool
 }
 
-func (d *writebackDisk) Create(path string) (objectstore.File, error) {
+func (d *writebackDisk) Create(path string) (backend.File, error) {
 	file, err := d.FileSystem.Create(path)
 	return &writebackFile{file, d, !d.hasFailed.Load()}, err
 }
 
-func (d *writebackDisk) OpenVolume(path string) (objectstore.File, error) {
+func (d *writebackDisk) OpenVolume(path string) (backend.File, error) {
 	file, err := d.Open(path)
 	return &writebackFile{file, d, !d.hasFailed.Load()}, err
 }
@@ -50,7 +51,7 @@ func (f *writebackFile) Sync() error {
 
 func TestWritebackErrorFailsTheCommit(t *testing.T) {
 	openFailingStore := func() *objectstore.Store {
-		return openStore(t, t.TempDir(), objectstore.Options{FileSystem: &writebackDisk{FileSystem: objectstore.OS}})
+		return openStore(t, t.TempDir(), objectstore.Options{FileSystem: &writebackDisk{FileSystem: backend.OS}})
 	}
 	for _, objectCount := range []int{1, 200} { // One fsync for each file, and one syncfs for all.
 		batch := openFailingStore().NewBatch()

@@ -20,7 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -99,7 +99,7 @@ func (c *cheat) installImpairments() node.Options {
 	return node.Options{
 		WrapNetwork:      func(network transport.Network) transport.Network { return slowNetwork{network, i} },
 		Now:              i.readClock,
-		ObjectFileSystem: slowFileSystem{objectstore.OS, i},
+		ObjectFileSystem: slowFileSystem{backend.OS, i},
 		LedgerFileSystem: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
 			i.delayDisk()
 			return nil
@@ -177,16 +177,16 @@ func (n slowNetwork) Send(to signing.PublicKey, method string, message []byte) {
 }
 
 type slowFileSystem struct {
-	objectstore.FileSystem
+	backend.FileSystem
 	impairments *impairments
 }
 
-func (f slowFileSystem) Open(path string) (objectstore.File, error) {
+func (f slowFileSystem) Open(path string) (backend.File, error) {
 	f.impairments.delayDisk()
 	return f.FileSystem.Open(path)
 }
 
-func (f slowFileSystem) Create(path string) (objectstore.File, error) {
+func (f slowFileSystem) Create(path string) (backend.File, error) {
 	f.impairments.delayDisk()
 	return f.FileSystem.Create(path)
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // Directory is the data directory of every [Disk].
@@ -19,7 +19,7 @@ const Directory = "/data"
 // Hook runs before each operation, which fails with its error. operation is a method's name.
 type Hook func(operation, path string) error
 
-// Disk implements [objectstore.FileSystem], without links.
+// Disk implements [backend.FileSystem], without links.
 type Disk struct {
 	// Memory gives a test direct access to the files.
 	Memory *vfs.MemFS
@@ -68,25 +68,25 @@ func runFor[T any](d *Disk, operation, path string, perform func(string) (T, err
 	return result, err
 }
 
-// Open implements [objectstore.FileSystem].
-func (d *Disk) Open(path string) (objectstore.File, error) {
-	return runFor(d, "Open", path, func(string) (objectstore.File, error) {
+// Open implements [backend.FileSystem].
+func (d *Disk) Open(path string) (backend.File, error) {
+	return runFor(d, "Open", path, func(string) (backend.File, error) {
 		opened, err := d.Memory.Open(path)
 		return &file{opened, d, path}, err
 	})
 }
 
-// Create implements [objectstore.FileSystem].
-func (d *Disk) Create(path string) (objectstore.File, error) {
-	return runFor(d, "Create", path, func(string) (objectstore.File, error) {
+// Create implements [backend.FileSystem].
+func (d *Disk) Create(path string) (backend.File, error) {
+	return runFor(d, "Create", path, func(string) (backend.File, error) {
 		created, err := d.Memory.Create(path, vfs.WriteCategoryUnspecified)
 		return &file{created, d, path}, err
 	})
 }
 
-// OpenForWrite implements [objectstore.FileSystem].
-func (d *Disk) OpenForWrite(path string) (objectstore.File, error) {
-	return runFor(d, "OpenForWrite", path, func(string) (objectstore.File, error) {
+// OpenForWrite implements [backend.FileSystem].
+func (d *Disk) OpenForWrite(path string) (backend.File, error) {
+	return runFor(d, "OpenForWrite", path, func(string) (backend.File, error) {
 		if _, err := d.Memory.Stat(path); err != nil {
 			return nil, err
 		}
@@ -95,22 +95,22 @@ func (d *Disk) OpenForWrite(path string) (objectstore.File, error) {
 	})
 }
 
-// CountInodes implements [objectstore.FileSystem].
+// CountInodes implements [backend.FileSystem].
 func (d *Disk) CountInodes(string) (freeCount, totalCount uint64) { return 0, 0 }
 
-// CheckWritable implements [objectstore.FileSystem].
+// CheckWritable implements [backend.FileSystem].
 func (d *Disk) CheckWritable(string) error { return nil }
 
-// Stat implements [objectstore.FileSystem].
+// Stat implements [backend.FileSystem].
 func (d *Disk) Stat(path string) (fs.FileInfo, error) { return runFor(d, "Stat", path, d.Memory.Stat) }
 
-// Lstat implements [objectstore.FileSystem].
+// Lstat implements [backend.FileSystem].
 func (d *Disk) Lstat(path string) (fs.FileInfo, error) { return d.Stat(path) }
 
-// List implements [objectstore.FileSystem].
+// List implements [backend.FileSystem].
 func (d *Disk) List(path string) ([]string, error) { return runFor(d, "List", path, d.Memory.List) }
 
-// Rename implements [objectstore.FileSystem].
+// Rename implements [backend.FileSystem].
 func (d *Disk) Rename(oldPath, newPath string) error {
 	return d.run("Rename", newPath, func() error {
 		// MemFS unlinks the source even when the destination's directory is missing.
@@ -121,12 +121,12 @@ func (d *Disk) Rename(oldPath, newPath string) error {
 	})
 }
 
-// Remove implements [objectstore.FileSystem].
+// Remove implements [backend.FileSystem].
 func (d *Disk) Remove(path string) error {
 	return d.run("Remove", path, func() error { return d.Memory.Remove(path) })
 }
 
-// Mkdir implements [objectstore.FileSystem].
+// Mkdir implements [backend.FileSystem].
 func (d *Disk) Mkdir(directory string) error {
 	return d.run("Mkdir", directory, func() error {
 		if _, err := d.Memory.Stat(path.Dir(directory)); err != nil {
@@ -136,13 +136,13 @@ func (d *Disk) Mkdir(directory string) error {
 	})
 }
 
-// Symlink implements [objectstore.FileSystem].
+// Symlink implements [backend.FileSystem].
 func (d *Disk) Symlink(string, string) error { return errors.ErrUnsupported }
 
-// Readlink implements [objectstore.FileSystem].
+// Readlink implements [backend.FileSystem].
 func (d *Disk) Readlink(string) (string, error) { return "", fs.ErrInvalid }
 
-// Sync implements [objectstore.FileSystem]. The hook runs for each path.
+// Sync implements [backend.FileSystem]. The hook runs for each path.
 func (d *Disk) Sync(paths []string) error {
 	for _, path := range paths {
 		err := d.run("Sync", path, func() error {
@@ -159,10 +159,10 @@ func (d *Disk) Sync(paths []string) error {
 	return nil
 }
 
-// OpenVolume implements [objectstore.FileSystem].
-func (d *Disk) OpenVolume(string) (objectstore.File, error) { return nil, errors.ErrUnsupported }
+// OpenVolume implements [backend.FileSystem].
+func (d *Disk) OpenVolume(string) (backend.File, error) { return nil, errors.ErrUnsupported }
 
-// DiskSpace implements [objectstore.FileSystem].
+// DiskSpace implements [backend.FileSystem].
 func (d *Disk) DiskSpace(path string) (availableBytes, totalBytes int64, err error) {
 	_, err = runFor(d, "DiskSpace", path, d.Memory.Stat)
 	return d.AvailableBytes.Load(), 1 << 40, err

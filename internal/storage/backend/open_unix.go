@@ -1,6 +1,6 @@
 //go:build unix
 
-package objectstore
+package backend
 
 import (
 	"syscall"

@@ -1,4 +1,4 @@
-package objectstore
+package backend
 
 import (
 	"io"
@@ -25,7 +25,7 @@ type File interface {
 	Sync() error
 }
 
-// FileSystem is the store's only access to the disk, so that tests can fail any operation and
+// FileSystem is a [Directory]'s only access to the disk, so that tests can fail any operation and
 // discard unsynced writes. Methods behave like their namesakes in package os.
 type FileSystem interface {
 	Open(path string) (File, error)
@@ -49,7 +49,6 @@ type FileSystem interface {
 	// every write that has failed since this call. It may return [errors.ErrUnsupported].
 	OpenVolume(path string) (File, error)
 	// DiskSpace returns the available and the total bytes of the volume that holds path.
-	// None are available if it is short of inodes.
 	DiskSpace(path string) (availableBytes, totalBytes int64, err error)
 	// CountInodes returns the free and the total inodes of that volume, or zeros if it has no such limit.
 	CountInodes(path string) (freeCount, totalCount uint64)
@@ -100,9 +99,6 @@ func (osFileSystem) Sync(paths []string) error {
 
 func (osFileSystem) DiskSpace(path string) (availableBytes, totalBytes int64, err error) {
 	usage, err := vfs.Default.GetDiskUsage(path)
-	if isInodeReserveReached(countInodes(path)) {
-		usage.AvailBytes = 0
-	}
 	return int64(usage.AvailBytes), int64(usage.TotalBytes), err
 }
 

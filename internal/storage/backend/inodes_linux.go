@@ -1,4 +1,4 @@
-package objectstore
+package backend
 
 import "golang.org/x/sys/unix"
 

@@ -1,6 +1,6 @@
 //go:build !unix
 
-package objectstore
+package backend
 
 // noFollowFlag does not exist here. Only the client runs on such a system.
 const noFollowFlag = 0

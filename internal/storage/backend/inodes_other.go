@@ -1,6 +1,6 @@
 //go:build !linux
 
-package objectstore
+package backend
 
 // countInodes reports no limit on inodes.
 func countInodes(string) (freeCount, totalCount uint64) { return 0, 0 }
