@@ -111,6 +111,21 @@ linters:
             - github.com/auditable-mirror-mesh/mirrormesh/internal/consensus
             - github.com/auditable-mirror-mesh/mirrormesh/internal/transfer
             - github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit
+        client:
+          list-mode: lax
+          files: ["**/internal/client/**", "!$test"]
+          deny: [{ pkg: github.com/auditable-mirror-mesh/mirrormesh/, desc: see internal/client/doc.go }]
+          allow:
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/client
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/base
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/format
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/consensus
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/transfer
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/audit
+            - github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement
+            - github.com/auditable-mirror-mesh/mirrormesh/client/identity
+            - github.com/auditable-mirror-mesh/mirrormesh/client/model
+            - github.com/auditable-mirror-mesh/mirrormesh/client/report
         server:
           list-mode: lax
           files: ["**/internal/server/**", "!$test", "!**/*test/*.go"]

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/admin"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/read"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 )
 
 // AuditedMap lists the verified servers and their files. Unlike the hints that reads use, it is derived
@@ -25,27 +28,27 @@ type AuditedMap struct {
 
 // FetchAuditedMap returns the current map, for a caller whose readers cannot verify a mirror's bytes.
 func (c *Client) FetchAuditedMap(ctx context.Context) (*AuditedMap, error) {
-	mesh, err := c.fetchMeshView(ctx)
+	mesh, err := c.session.FetchMeshView(ctx)
 	if err != nil {
 		return nil, err
 	}
-	members := mesh.snapshot.Members
+	members := mesh.Snapshot.Members
 	audited := &AuditedMap{
-		Members: newMembership(members), RefreshInterval: members.ResolvePolicy(c.genesis.Policy).AttestationMinInterval,
-		snapshot: mesh.snapshot, mirrorsByIndex: make([]Mirror, len(members.Servers)),
+		Members: newMembership(members), RefreshInterval: members.ResolvePolicy(c.session.Genesis.Policy).AttestationMinInterval,
+		snapshot: mesh.Snapshot, mirrorsByIndex: make([]Mirror, len(members.Servers)),
 	}
-	for index, status := range mesh.snapshot.Servers {
-		mirror, err := convertMirror(status.DescribeMirror())
+	for index, status := range mesh.Snapshot.Servers {
+		mirror, err := session.ConvertMirror(status.DescribeMirror())
 		if err == nil && mirror.Verified {
-			audited.mirrorsByIndex[index] = newMirror(mirror)
-			audited.Mirrors = append(audited.Mirrors, newMirror(mirror))
+			audited.mirrorsByIndex[index] = read.NewMirror(mirror)
+			audited.Mirrors = append(audited.Mirrors, read.NewMirror(mirror))
 		}
 	}
 	// A caller that reads no bytes would otherwise know only the seeds.
-	if len(c.listMappedMirrors()) < max(len(audited.Mirrors), 1) {
-		c.refreshHolderMap(ctx)
+	if len(c.session.ListMappedMirrors()) < max(len(audited.Mirrors), 1) {
+		c.session.RefreshHolderMap(ctx)
 	}
-	c.scheduleRefresh()
+	c.session.ScheduleRefresh()
 	return audited, nil
 }
 
@@ -61,5 +64,5 @@ func (m *AuditedMap) FindHolders(id Hash) []Mirror {
 
 // FetchAuditedArchiveFile is [Client.FetchArchiveFile] with the servers of audited.
 func (c *Client) FetchAuditedArchiveFile(ctx context.Context, audited *AuditedMap) ([]byte, error) {
-	return c.buildArchiveFile(ctx, audited.snapshot.Members, func(index int) Mirror { return audited.mirrorsByIndex[index] })
+	return admin.BuildArchiveFile(ctx, c.session, audited.snapshot.Members, func(index int) Mirror { return audited.mirrorsByIndex[index] })
 }

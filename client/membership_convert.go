@@ -1,27 +1,18 @@
 package client
 
-import "github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
-
-// convertSlice keeps nil and empty apart, since a signed encoding may differ between them.
-func convertSlice[From, To any](items []From, convert func(From) To) []To {
-	if items == nil {
-		return nil
-	}
-	converted := make([]To, len(items))
-	for index, item := range items {
-		converted[index] = convert(item)
-	}
-	return converted
-}
+import (
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/slicemap"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
 
 func newMembership(members *membership.Membership) *Membership {
 	return &Membership{
 		Admins: members.Admins, AdminThreshold: members.AdminThreshold, AdminRevision: members.AdminRevision,
 		Format: members.Format, Regions: members.Regions, Address: members.Address, PolicySettings: (*PolicySettings)(members.PolicySettings),
-		Publishers: convertSlice(members.Publishers, func(item membership.Publisher) PublisherKey { return PublisherKey(item) }),
-		Operators:  convertSlice(members.Operators, func(item membership.Operator) Operator { return Operator(item) }),
-		Purges:     convertSlice(members.Purges, func(item membership.Purge) Purge { return Purge(item) }),
-		Servers:    convertSlice(members.Servers, newServer),
+		Publishers: slicemap.Convert(members.Publishers, func(item membership.Publisher) PublisherKey { return PublisherKey(item) }),
+		Operators:  slicemap.Convert(members.Operators, func(item membership.Operator) Operator { return Operator(item) }),
+		Purges:     slicemap.Convert(members.Purges, func(item membership.Purge) Purge { return Purge(item) }),
+		Servers:    slicemap.Convert(members.Servers, newServer),
 		certified:  members,
 
 		VoterChangeCount: members.VoterChangeCount, FirstCountedEpoch: members.FirstCountedEpoch,
@@ -44,17 +35,17 @@ func (p ServerProfile) convertToFormat() membership.NewServer { return membershi
 
 func newMembershipEdit(change membership.Change) MembershipEdit {
 	edit := MembershipEdit{
-		Kind: EditKind(change.Kind), Policy: (*PolicySettings)(change.Policy), Servers: convertSlice(change.Servers, newServerProfile),
+		Kind: EditKind(change.Kind), Policy: (*PolicySettings)(change.Policy), Servers: slicemap.Convert(change.Servers, newServerProfile),
 		LastValidEpoch: change.LastValidEpoch, Operator: change.Operator, Revision: change.Revision, Keys: change.Keys, Threshold: change.Threshold,
 		CapacityBytes: change.CapacityBytes, ServerQuota: change.ServerQuota, CaughtUpEpoch: change.CaughtUpEpoch, IDs: change.IDs,
 		Format: change.Format, Regions: change.Regions, Address: change.Address, NonVoting: change.NonVoting, Prefix: change.Prefix,
 		PublisherName: change.PublisherName, PathPrefixes: change.PathPrefixes,
-		Versions: convertSlice(change.Versions, func(item membership.PurgedVersion) PurgedVersion { return PurgedVersion(item) }),
+		Versions: slicemap.Convert(change.Versions, func(item membership.PurgedVersion) PurgedVersion { return PurgedVersion(item) }),
 	}
 	if admission := change.Admission; admission != nil {
 		edit.Admission = &Admission{
 			Key: admission.Key, Name: admission.Name, Prefix: admission.Prefix, CapacityBytes: admission.CapacityBytes,
-			ServerQuota: admission.ServerQuota, NonVoting: admission.NonVoting, Servers: convertSlice(admission.Servers, newServerProfile),
+			ServerQuota: admission.ServerQuota, NonVoting: admission.NonVoting, Servers: slicemap.Convert(admission.Servers, newServerProfile),
 		}
 	}
 	return edit
@@ -62,17 +53,17 @@ func newMembershipEdit(change membership.Change) MembershipEdit {
 
 func (e MembershipEdit) convertToFormat() membership.Change {
 	change := membership.Change{
-		Kind: membership.ChangeKind(e.Kind), Policy: (*membership.PolicySettings)(e.Policy), Servers: convertSlice(e.Servers, ServerProfile.convertToFormat),
+		Kind: membership.ChangeKind(e.Kind), Policy: (*membership.PolicySettings)(e.Policy), Servers: slicemap.Convert(e.Servers, ServerProfile.convertToFormat),
 		LastValidEpoch: e.LastValidEpoch, Operator: e.Operator, Revision: e.Revision, Keys: e.Keys, Threshold: e.Threshold,
 		CapacityBytes: e.CapacityBytes, ServerQuota: e.ServerQuota, CaughtUpEpoch: e.CaughtUpEpoch, IDs: e.IDs,
 		Format: e.Format, Regions: e.Regions, Address: e.Address, NonVoting: e.NonVoting, Prefix: e.Prefix,
 		PublisherName: e.PublisherName, PathPrefixes: e.PathPrefixes,
-		Versions: convertSlice(e.Versions, func(item PurgedVersion) membership.PurgedVersion { return membership.PurgedVersion(item) }),
+		Versions: slicemap.Convert(e.Versions, func(item PurgedVersion) membership.PurgedVersion { return membership.PurgedVersion(item) }),
 	}
 	if admission := e.Admission; admission != nil {
 		change.Admission = &membership.Admission{
 			Key: admission.Key, Name: admission.Name, Prefix: admission.Prefix, CapacityBytes: admission.CapacityBytes,
-			ServerQuota: admission.ServerQuota, NonVoting: admission.NonVoting, Servers: convertSlice(admission.Servers, ServerProfile.convertToFormat),
+			ServerQuota: admission.ServerQuota, NonVoting: admission.NonVoting, Servers: slicemap.Convert(admission.Servers, ServerProfile.convertToFormat),
 		}
 	}
 	return change
@@ -81,6 +72,6 @@ func (e MembershipEdit) convertToFormat() membership.Change {
 func (c MembershipChange) convertToFormat() membership.SignedChange {
 	return membership.SignedChange{
 		Change:       c.Change.convertToFormat(),
-		Endorsements: convertSlice(c.Endorsements, func(item Endorsement) membership.Endorsement { return membership.Endorsement(item) }),
+		Endorsements: slicemap.Convert(c.Endorsements, func(item Endorsement) membership.Endorsement { return membership.Endorsement(item) }),
 	}
 }

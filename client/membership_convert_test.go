@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/quick"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/slicemap"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
@@ -37,7 +38,7 @@ func TestMembershipConversionsKeepEveryField(t *testing.T) {
 		signed := *generateStruct[membership.SignedChange](random)
 		change := MembershipChange{
 			Change:       newMembershipEdit(signed.Change),
-			Endorsements: convertSlice(signed.Endorsements, func(item membership.Endorsement) Endorsement { return Endorsement(item) }),
+			Endorsements: slicemap.Convert(signed.Endorsements, func(item membership.Endorsement) Endorsement { return Endorsement(item) }),
 		}
 		requireEqualJSON(t, change, signed)
 		if actual := change.convertToFormat(); !reflect.DeepEqual(actual, signed) {

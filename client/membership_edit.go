@@ -1,6 +1,8 @@
 package client
 
-import "github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+import (
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
 
 // MembershipEdit says what a [MembershipChange] does. Set Kind, and the fields that its constant names.
 type MembershipEdit struct {

@@ -11,10 +11,10 @@ import (
 func TestPublishedURLHasAHostWithoutAServerList(t *testing.T) {
 	t.Parallel()
 	mesh := apitest.Start(t, 1)
-	publisher := openReader(t, mesh, client.Options{}).NewPublisher(mesh.Source.Archive.PublisherKey)
+	reader := openReader(t, mesh, client.Options{})
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if actual := publisher.SelectAddress(ctx); actual != mesh.Servers[0].URL {
+	if actual := reader.SelectAddress(ctx, mesh.Source.Archive.PublisherKey); actual != mesh.Servers[0].URL {
 		t.Errorf("address=%q, expected %q", actual, mesh.Servers[0].URL)
 	}
 }

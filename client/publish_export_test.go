@@ -2,19 +2,14 @@ package client
 
 import (
 	"context"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/publish"
 )
 
 // HasConfirmedCache reports whether a path is resolved from the cache without a request.
-func (c *Client) HasConfirmedCache() bool { return c.freshness.isValid() }
+func (c *Client) HasConfirmedCache() bool { return c.session.Freshness.IsValid() }
 
-// SelectAddress is selectAddress for the first membership.
-func (p *Publisher) SelectAddress(ctx context.Context) string {
-	return p.selectAddress(ctx, p.client.genesis.Members)
-}
-
-// LimitBatches lowers the operations of a publication, a batch and a part of a plan, until restore is called.
-func LimitBatches(operationCount int) (restore func()) {
-	single, streaming, part := singleLimits, streamingLimits, partLimits
-	singleLimits.operationCount, streamingLimits.operationCount, partLimits.operationCount = operationCount, operationCount, operationCount+7
-	return func() { singleLimits, streamingLimits, partLimits = single, streaming, part }
+// SelectAddress returns the address that a publisher with key selects for the first membership.
+func (c *Client) SelectAddress(ctx context.Context, key Key) string {
+	return publish.NewPublisher(c.session, key).SelectAddress(ctx, c.session.Genesis.Members)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/publish"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -42,7 +43,7 @@ type stagingMesh struct {
 
 func startStagingMesh(t *testing.T) *stagingMesh {
 	t.Helper()
-	t.Cleanup(client.LimitBatches(largeFileCount / 3))
+	t.Cleanup(publish.LimitBatches(largeFileCount / 3))
 	staging, isRefused := &stagingMesh{}, map[[16]byte]bool{}
 	staging.Mesh, staging.reader, staging.publisher = startWritableMesh(t, func(mesh *apitest.Mesh, index int, change changeset.Change) protocol.ChangeResult {
 		body, _ := change.Files.Publication.DecodeUnverified()

@@ -1,0 +1,66 @@
+package model
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
+)
+
+// Options configures a [Client]. The zero value is usable.
+type Options struct {
+	// ServerURL is the first server to contact, before those of the archive file.
+	ServerURL string
+	// StateDirectory, if set, is where the newest verified epoch is kept between runs, so that no
+	// server can return the user to an older one. The round trips to regions are kept there too.
+	StateDirectory string
+	// CacheBytes bounds the cache of manifest pages. The default is 32 MiB.
+	CacheBytes int64
+	// BusyTimeout is how long a read that has received nothing waits while every mirror is overloaded,
+	// before it fails with an error for which [RetryAfter] is positive. The default is 3 s.
+	BusyTimeout time.Duration
+	// OnUnconfirmed, if set, is called when reads begin to use an epoch that no freshness certificate
+	// covers. It must not block.
+	OnUnconfirmed func(Epoch)
+	// SearchesBeforeMark makes a lookup ask up to 8 further servers for a freshness certificate, for up to 2 s, before it
+	// returns the first unconfirmed file since the last certificate. A server that is cut off then gives no old version
+	// while others have a certificate. It is off because each new client of a mesh without a quorum would send those requests.
+	// Set it, as the mirrormesh program does, unless the caller acts on [File.IsUnconfirmed]. See journal/regressions-of-format-4.md.
+	SearchesBeforeMark bool
+	// NoWait makes every change return at its certificate. Without it, the call waits up to 4 s longer, until no
+	// reader can get an unmarked answer from before the change. This client reads its own changes either way.
+	NoWait bool
+	// TLS overrides the system's roots for https servers.
+	TLS *tls.Config
+	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
+	// It replaces the default, which refuses the private addresses that a public archive's mirrors name.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Epoch describes a certified epoch.
+type Epoch struct {
+	Number       uint64        `json:"epoch"`
+	Time         time.Time     `json:"time"`
+	ManifestRoot identity.Hash `json:"manifest_root"`
+	FileCount    uint64        `json:"file_count"`
+	ByteCount    uint64        `json:"byte_count"`
+	// IsStale is set if the epoch is much older than the archive's epoch interval: the mesh has
+	// no quorum, every server asked is behind, or the local clock is wrong.
+	IsStale bool `json:"stale"`
+	// IsUnconfirmed is set if the servers that were last asked had no freshness certificate, as when they
+	// are cut off from the voters. A later epoch may then exist.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+}
+
+// ConvertMiss returns err, the error of a lookup or a listing in e, as a statement about the newest epoch.
+// If e is unconfirmed, that turns [ErrNotFound] and [ErrRetired] into [ErrUnconfirmed].
+func (e Epoch) ConvertMiss(err error) error {
+	if e.IsUnconfirmed && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrRetired)) {
+		return fmt.Errorf("%w; a later one may differ from this: %s", ErrUnconfirmed, err.Error())
+	}
+	return err
+}

@@ -1,0 +1,84 @@
+package listing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+// NewRowQuery returns the query for the row of key.
+func NewRowQuery(key string) protocol.Query {
+	return protocol.Query{Rows: &protocol.RowScan{Prefix: []byte(key), Limit: 1}}
+}
+
+// FindRow returns the row with key in the newest verified epoch. Its Epoch is 0 if there is none.
+func FindRow(ctx context.Context, c *session.Client, key string) (manifest.Row, error) {
+	query := NewRowQuery(key)
+	query.Pinned = true
+	pending := c.PrepareQuery(query, c.Checkpoint(), nil)
+	result, err := pending.Local, error(nil)
+	if result == nil {
+		result, err = c.AskPending(ctx, pending)
+	}
+	if err != nil || len(result.Trace.Rows) == 0 || result.Trace.Rows[0].Key != key {
+		return manifest.Row{}, err
+	}
+	return result.Trace.Rows[0], nil
+}
+
+// ScanRows yields the parsed rows of the table with prefix. Each answer is from the newest verified epoch or a later one.
+// It retries for timeout while no server answers.
+func ScanRows[T any](ctx context.Context, c *session.Client, prefix string, timeout time.Duration, parse func(manifest.Row) (T, error)) iter.Seq2[T, error] {
+	return NewSequence(func(yield func(T) bool) error {
+		for scan := (protocol.RowScan{Prefix: []byte(prefix), Limit: protocol.MaxListCount}); ; {
+			part, err := session.RetryUnavailable(ctx, timeout, func(ctx context.Context) (*session.View, error) {
+				return c.ContinueWalk(ctx, protocol.Query{Rows: new(scan)}, nil)
+			})
+			if err != nil {
+				return fmt.Errorf("read the certified table: %w", err)
+			}
+			for _, row := range part.Trace.Rows {
+				value, err := parse(row)
+				if err != nil || !yield(value) {
+					return err
+				}
+				scan.After = []byte(row.Key)
+			}
+			if !part.Trace.IsPartial && len(part.Trace.Rows) < scan.Limit {
+				return nil
+			}
+		}
+	})
+}
+
+// ListTags implements client.Client.ListTags.
+func ListTags(ctx context.Context, c *session.Client, directory string) ([]model.Tag, error) {
+	directory, err := ParseDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := c.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	tags, signers := []model.Tag{}, signerIndex{client: c}
+	parseTag := func(row manifest.Row) (model.Tag, error) {
+		tag, publisherNumber, err := changeset.ParseTag(row)
+		signer := signers.findSigner(ctx, publisherNumber)
+		return model.Tag{Name: tag.Name, Epoch: tag.Epoch, Publisher: signer}, errors.Join(err, signers.err)
+	}
+	for tag, err := range ScanRows(ctx, c, changeset.FormatTagPrefix(directory), 0, parseTag) {
+		if err != nil {
+			return nil, err
+		}
+		tags = append(tags, tag)
+	}
+	return tags, nil
+}

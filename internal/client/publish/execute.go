@@ -1,0 +1,167 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+// execute certifies the plan, and returns the publication that completed it. That one has the
+// precondition, and so fences every path of the call. No earlier one changes the manifest, unless the call is incremental.
+func (p *publication) execute(ctx context.Context) (final *draft, _ error) {
+	isPlanned, owner := false, newStageOwner(p.client)
+	err := retryOutdatedPlan(p.Timeout, func() (err error) {
+		if isPlanned && !p.summary.isLarge { // Otherwise the calls below plan again.
+			err = p.planAgain(ctx)
+		}
+		if isPlanned = true; err == nil && p.summary.isLarge && p.options.Incremental {
+			err = saveAdditions(ctx, p)
+		}
+		switch {
+		case err != nil:
+		case p.summary.isLarge:
+			final, err = stagePlan(ctx, p, owner)
+		default:
+			final, err = p.saveBatch(ctx, p.summary.pending, p.buildFinalBody(p.summary.used.encodedBytes))
+		}
+		return err
+	})
+	return final, err
+}
+
+// planAgain follows errPlanOutdated.
+func (p *publication) planAgain(ctx context.Context) error {
+	if attempt := p.speculation; attempt != nil {
+		startEpoch, err := attempt.findStartEpoch()
+		if err != nil {
+			return err
+		}
+		p.speculation, p.startEpoch = nil, max(p.startEpoch, startEpoch)
+	}
+	// A plan without operations has only the task of ordering the call after the changes that were pending.
+	if len(p.summary.pending) == 0 && !p.hasSavedAdditions {
+		return p.planFromStart(ctx, p.reportUnchanged)
+	}
+	return p.plan(ctx, p.reportUnchanged)
+}
+
+// reportUnchanged is a [partVisitor].
+func (p *publication) reportUnchanged(_ context.Context, _ *batchWindow, part []*plannedFile) error {
+	p.progress.addFiles(selectFiles(part, func(file *plannedFile) bool { return !file.isPending }))
+	return nil
+}
+
+// buildFinalBody returns the publication that completes the plan, without its operations, which have operationBytes.
+func (p *publication) buildFinalBody(operationBytes int) changeset.Publication {
+	publisher, _, _ := p.members.FindPublisher(p.key.Public())
+	return changeset.Publication{Precondition: p.summary.scope.buildPrecondition(publisher, p.planEpoch, max(minFilterBytes, maxChangeOperationBytes-operationBytes))}
+}
+
+// saveAdditions certifies each batch of new paths by itself, and plans the remainder.
+func saveAdditions(ctx context.Context, p *publication) error {
+	p.hasSavedAdditions = true
+	err := p.plan(ctx, func(ctx context.Context, window *batchWindow, part []*plannedFile) error {
+		_ = p.reportUnchanged(ctx, window, part) // It returns no error.
+		additions := selectFiles(part, func(file *plannedFile) bool {
+			return file.isPending && file.Action == model.ActionAdd && !file.isBlocked
+		})
+		return startBatches(ctx, window, additions, measureFile, func(batch []*plannedFile) error {
+			_, err := p.saveBatch(ctx, batch, changeset.Publication{})
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return p.plan(ctx, p.reportUnchanged)
+}
+
+// selectStageName returns the name of the key's stage that has most of the first source paths, or else one that
+// a repetition of the call has too. So a changed source resumes, and disjoint sources for one directory run in parallel.
+func selectStageName(ctx context.Context, p *publication) (string, error) {
+	first := p.sources.first
+	for stage, err := range listing.ScanRows(ctx, p.client, changeset.FormatStagePrefix(p.key.Public()), p.Timeout, changeset.ParseStage) {
+		if err != nil {
+			return "", err
+		}
+		sharedCount, readCount := 0, 0
+		for operation, err := range listing.ScanRows(ctx, p.client, stage.ID.FormatOperationPrefix(), p.Timeout, changeset.ParseStagedOperation) {
+			if err != nil {
+				return "", err
+			}
+			if readCount++; len(first) == 0 || operation.Path > first[len(first)-1].Path || readCount == protocol.MaxListCount {
+				break
+			}
+			if operation.Kind.HasObject() && slices.ContainsFunc(first, func(file *model.SourceFile) bool { return file.Path == operation.Path }) {
+				sharedCount++
+			}
+		}
+		if 2*sharedCount > len(first) {
+			return stage.ID.Name, nil
+		}
+	}
+	if p.options.Directory != "" {
+		return "publish " + getDirectory(p.options) + "/", nil
+	}
+	return "publish from " + first[0].Path, nil
+}
+
+// stagePlan plans again, makes the call's stage hold exactly the operations of that plan, and commits it.
+func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) (*draft, error) {
+	name, err := selectStageName(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	stage := openStageWriter(ctx, p.Publisher, name, owner)
+	defer stage.close()
+	body := changeset.Publication{Stage: stage.newBatchChange()}
+	// A plan with few changes among many files has few in each part, so a batch spans parts.
+	var startBatch func([]*plannedFile) error
+	batches := newBatcher(streamingLimits, measureFile, func(batch []*plannedFile) error { return startBatch(batch) })
+	saveBatch := func(ctx context.Context, batch []*plannedFile) error {
+		_, err := p.saveBatch(ctx, batch, body)
+		return err
+	}
+	err = p.plan(ctx, func(ctx context.Context, window *batchWindow, part []*plannedFile) error {
+		startBatch = func(batch []*plannedFile) error {
+			return window.startBatch(ctx, func() error { return saveBatch(ctx, batch) })
+		}
+		_ = p.reportUnchanged(ctx, window, part) // It returns no error.
+		pending := selectFiles(part, func(file *plannedFile) bool { return file.isPending })
+		if err := describeFiles(ctx, pending); err != nil {
+			return err
+		}
+		var resumed []*plannedFile
+		for _, file := range pending {
+			isStaged, err := stage.mergeOperation(file.newOperation())
+			if err == nil && !isStaged {
+				err = batches.addItem(file)
+			} else if file.source != nil {
+				resumed = append(resumed, file)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return restoreFiles(ctx, p, window, resumed)
+	})
+	startBatch = func(batch []*plannedFile) error { return saveBatch(ctx, batch) }
+	if err == nil {
+		err = batches.flush()
+	}
+	if err == nil {
+		err = p.checkSources(ctx)
+	}
+	if errors.Is(err, model.ErrConflict) || errors.Is(err, errPlanOutdated) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; no reader sees the staged files, and repeating the command resumes", err)
+	}
+	return stage.commit(ctx, p.buildFinalBody(0))
+}

@@ -1,0 +1,217 @@
+// Package read resolves a reference to a file, and streams that file's verified bytes.
+package read
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
+	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/slicemap"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/renewal"
+)
+
+// NewMirror converts mirror.
+func NewMirror(mirror download.Mirror) model.Mirror {
+	return model.Mirror{ID: mirror.ID, Operator: mirror.Operator, URL: mirror.URL, Verified: mirror.Verified, Region: mirror.Region, LinkMbit: mirror.LinkMbit}
+}
+
+// FindMirrors implements client.Client.FindMirrors.
+func FindMirrors(ctx context.Context, c *session.Client, file model.File) ([]model.Mirror, error) {
+	c.ScheduleRefresh()
+	if mirrors := c.FindCachedMirrors(file.BLAKE3); len(mirrors) > 0 {
+		return slicemap.Convert(mirrors, NewMirror), nil
+	}
+	resolved, err := resolveRemotely(ctx, c, lookup{target: target{digest: protocol.Digest{Hash: file.BLAKE3}}, isRead: true})
+	return slicemap.Convert(resolved.mirrors, NewMirror), err
+}
+
+// StreamReference implements client.Client.Read.
+func StreamReference(ctx context.Context, c *session.Client, reference string, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
+	target, err := parseReference(reference)
+	if err != nil {
+		return model.ReadResult{}, err
+	}
+	if !target.digest.IsSHA256 {
+		return readTarget(ctx, c, target, options, output)
+	}
+	hash := sha256.New()
+	result, err := readTarget(ctx, c, target, options, io.MultiWriter(output, hash))
+	if actual := identity.Hash(hash.Sum(nil)); err == nil && result.ByteCount == result.File.Size && actual != target.digest.Hash {
+		err = fmt.Errorf("%s: %w: the manifest names %q, whose SHA-256 is %s", target, model.ErrVerification, result.File.Path, actual)
+	}
+	return result, err
+}
+
+func readTarget(ctx context.Context, c *session.Client, target target, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
+	c.ScheduleRefresh()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request := lookup{target: target, epoch: options.Epoch, isRead: true}
+	if c.Freshness.StartRead(time.Now()) == renewal.Expired && c.Holders.Load() != nil {
+		if cached, err := findCachedFile(c, request); err == nil {
+			return readBesideLookup(ctx, c, request, cached, options, output)
+		}
+	}
+	if options.Epoch == 0 && options.Range == (model.Range{}) {
+		request.relayLifetime = ctx
+	}
+	resolved, err := resolveWithCache(ctx, c, request)
+	if err != nil {
+		return model.ReadResult{}, err
+	}
+	return readResolved(ctx, c, request, resolved, options, output)
+}
+
+// StreamFile implements client.Client.ReadFile.
+func StreamFile(ctx context.Context, c *session.Client, file model.File, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
+	request := lookup{target: target{path: file.Path}, epoch: file.AddedEpoch, isPinned: true}
+	if file.Path == "" || file.AddedEpoch == 0 {
+		request = lookup{target: target{digest: protocol.Digest{Hash: file.BLAKE3}}, isPinned: true}
+	}
+	if mode := c.Freshness.StartRead(time.Now()); mode != renewal.Expired {
+		if cached, err := findCachedFile(c, request); err == nil && cached.BLAKE3 == file.BLAKE3 {
+			cached.IsUnconfirmed = mode == renewal.Marked
+			return readResolved(ctx, c, request, resolution{file: cached}, options, output)
+		}
+	}
+	return readBesideLookup(ctx, c, request, file, options, output)
+}
+
+// readResolved downloads resolved, the result of request. If a mirror calls the bytes retired and no listed one delivers
+// them, one further lookup decides: the read fails, follows the path to its new version, or goes on to all servers.
+func readResolved(ctx context.Context, c *session.Client, request lookup, resolved resolution, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
+	result := model.ReadResult{File: resolved.file}
+	transfer, err := newDownloadRequest(resolved.file, options)
+	if err != nil || transfer.Length == 0 {
+		return result, err
+	}
+	transfer.Mirrors, transfer.Relay, transfer.Locator, transfer.StopsAtRetirement = resolved.mirrors, resolved.relay, &c.Locator, true
+	if len(transfer.Mirrors) == 0 {
+		c.ScheduleRefresh()
+		transfer.Mirrors = c.FindCachedMirrors(resolved.file.BLAKE3)
+	}
+	if len(transfer.Mirrors) == 0 {
+		transfer.Mirrors = c.Locator.FindCandidates(ctx, transfer.Object) // Once, not for each segment.
+	}
+	for {
+		part, err := c.Downloader.Read(ctx, transfer, output)
+		result.ByteCount, result.MirrorURL = result.ByteCount+part.ByteCount, cmp.Or(result.MirrorURL, part.Mirror.URL)
+		if _, allFailed := errors.AsType[*download.Error](err); !allFailed {
+			return result, err
+		}
+		if !transfer.StopsAtRetirement || !errors.Is(err, download.ErrRetired) {
+			return result, wrapDownloadError(resolved.file, err)
+		}
+		current, err := resolveRemotely(ctx, c, lookup{target: request.target, epoch: request.epoch})
+		switch {
+		case errors.Is(err, model.ErrRetired), errors.Is(err, model.ErrUnconfirmed), errors.Is(err, model.ErrNotFound) && !request.isPinned:
+			return result, err
+		case err != nil:
+		case current.file.RetiredEpoch != 0:
+			return result, &model.RetiredError{File: current.file}
+		case current.file.BLAKE3 == resolved.file.BLAKE3 || request.isPinned:
+		case result.ByteCount > 0:
+			return result, fmt.Errorf("%s: %w: the file was replaced during the read", request.target, model.ErrUnavailable)
+		default:
+			return readResolved(ctx, c, request, current, options, output) // Each repetition needs a further certified version.
+		}
+		transfer.Offset, transfer.Length, transfer.StopsAtRetirement = transfer.Offset+part.ByteCount, transfer.Length-part.ByteCount, false
+	}
+}
+
+func newDownloadRequest(file model.File, options model.ReadOptions) (download.Request, error) {
+	if file.RetiredEpoch != 0 {
+		return download.Request{}, &model.RetiredError{File: file}
+	}
+	offset, length, err := options.Range.Clamp(file.Size)
+	if err == nil && options.Prepare != nil {
+		var skipCount int64
+		skipCount, err = options.Prepare(file)
+		if err == nil && (skipCount < 0 || skipCount > length) {
+			err = fmt.Errorf("%w: skipCount=%d must be from 0 to length=%d", model.ErrInvalidArgument, skipCount, length)
+		}
+		offset, length = offset+skipCount, length-skipCount
+	}
+	return download.Request{Object: listing.GetObject(file), Offset: offset, Length: length}, err
+}
+
+// wrapDownloadError names the file. A mirror's unproven claim of retirement counts as unavailable.
+func wrapDownloadError(file model.File, err error) error {
+	if errors.Is(err, download.ErrRetired) {
+		return fmt.Errorf("%q: %w: the manifest lists the file, but %w", file.Path, model.ErrUnavailable, err)
+	}
+	return fmt.Errorf("%q: %w", file.Path, err)
+}
+
+// errOutdated ends a download whose file the newest epoch does not have.
+var errOutdated = errors.New("the cached file is outdated")
+
+// checkedWriter writes nothing unless check succeeds.
+type checkedWriter struct {
+	output io.Writer
+	check  func() error
+}
+
+func (w checkedWriter) Write(data []byte) (int, error) {
+	if err := w.check(); err != nil {
+		return 0, err
+	}
+	return w.output.Write(data)
+}
+
+// readBesideLookup downloads cached, which no certificate covers, while resolve looks it up. It holds the bytes back until
+// then, so an unchanged file takes one round trip. If no server answers within MaxCertificateWait of them, they are marked.
+func readBesideLookup(ctx context.Context, c *session.Client, request lookup, cached model.File, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	lookupContext, cancelLookup := context.WithCancel(ctx)
+	defer cancelLookup()
+	downloadContext, cancelDownload := context.WithCancel(ctx)
+	defer cancelDownload()
+	var current resolution
+	var lookupErr error
+	tasks.Go(func() {
+		current, lookupErr = resolveWithCache(lookupContext, c, request)
+		isAbsent := errors.Is(lookupErr, model.ErrNotFound) || errors.Is(lookupErr, model.ErrRetired) || errors.Is(lookupErr, model.ErrUnconfirmed)
+		switch {
+		case request.isPinned && (isAbsent || (lookupErr == nil && current.file.BLAKE3 != cached.BLAKE3)):
+			current, lookupErr = resolution{file: cached}, nil // The caller has named the bytes, and nothing shows them retired.
+		case isAbsent:
+			cancelDownload()
+		case lookupErr != nil && ctx.Err() == nil:
+			current, lookupErr = resolution{file: cached}, nil
+			current.file.IsUnconfirmed = true
+			c.Freshness.RecordMark()
+		}
+	})
+	check := sync.OnceValue(func() error {
+		defer time.AfterFunc(session.MaxCertificateWait, cancelLookup).Stop()
+		tasks.Wait()
+		if lookupErr != nil || current.file.BLAKE3 != cached.BLAKE3 || current.file.RetiredEpoch != cached.RetiredEpoch {
+			return errOutdated
+		}
+		return nil
+	})
+	result, err := readResolved(downloadContext, c, request, resolution{file: cached}, options, checkedWriter{output, check})
+	switch {
+	case check() == nil && result.File == cached:
+		result.File = current.file
+		return result, err
+	case check() == nil:
+		return result, err
+	case lookupErr != nil:
+		return model.ReadResult{}, lookupErr
+	}
+	return readResolved(ctx, c, request, current, options, output)
+}
