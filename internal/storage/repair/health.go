@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -10,9 +11,6 @@ import (
 
 // MaxListedRiskCount bounds a list of files at risk, and so the shards that are reported for one.
 const MaxListedRiskCount = 500
-
-// maxVisitedFileCount bounds the files that one measurement counts singly. In further shards a holder with a gap counts for no file.
-const maxVisitedFileCount = 200_000
 
 // Health describes the whole archive as one server sees it.
 type Health struct {
@@ -41,7 +39,12 @@ type ShardHealth struct {
 	FileCount   int64
 }
 
-// MeasureHealth scans every shard. It changes no timer.
+// CopyTimers returns a planner on which [Planner.MeasureHealth] gives the same result as on p, and may run while p plans.
+func CopyTimers(p *Planner) *Planner {
+	return &Planner{policy: p.policy, self: p.self, startedAt: p.startedAt, epochs: slices.Clone(p.epochs), filledAt: maps.Clone(p.filledAt)}
+}
+
+// MeasureHealth scans every shard, and the files of those at risk in which a holder has a gap. It changes no timer.
 func (p *Planner) MeasureHealth(input Input) Health {
 	v := p.newView(input)
 	health := Health{IsStarting: p.isStarting(input.Now), Target: v.target, Threshold: v.threshold, FileCountByHolders: make([]int64, v.target+1)}
@@ -50,7 +53,6 @@ func (p *Planner) MeasureHealth(input Input) Health {
 		usable = v.listUsable()
 	}
 	var buffer [32]*audit.ServerStatus
-	var visitedCount int64
 	for shard := range uint32(p.policy.ShardCount()) {
 		summary := input.Summarize(shard)
 		if summary.FileCount == 0 {
@@ -78,9 +80,9 @@ func (p *Planner) MeasureHealth(input Input) Health {
 			counts = append(counts, v.countFileCopies(holders, id, selectAudited))
 		}
 		isAtRisk := completeHolderCount <= v.threshold || slices.ContainsFunc(counts, func(count int) bool { return count <= v.threshold })
-		if isAtRisk && visitedCount+summary.FileCount <= maxVisitedFileCount {
+		if isAtRisk {
 			if fileCounts := countHoldersByFile(v, window, epoch); int64(len(fileCounts)) == summary.FileCount {
-				counts, visitedCount = fileCounts, visitedCount+summary.FileCount
+				counts = fileCounts
 			}
 		}
 		slices.Sort(counts)

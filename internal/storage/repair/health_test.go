@@ -58,3 +58,29 @@ func TestHealthCountsTheRetainedFilesOfAShardWithGaps(t *testing.T) {
 		t.Errorf("health = %+v, expected 40 files without a holder and 60 with all", health)
 	}
 }
+
+func TestHealthCountsAnyNumberOfRetainedFiles(t *testing.T) {
+	const fileCount = 300_000
+	s := newScenario(20, 20)
+	for _, server := range s.ranked[:s.policy.HolderCount] {
+		server.Audited.SetGaps(map[uint32]attestation.EpochRange{testShard: {First: 1, Last: 1}})
+		server.Audited.Retained = attestation.EncodeIDRanges([]attestation.IDRange{{}})
+		server.Claimed = server.Audited
+	}
+	input := s.getInput()
+	summarize := input.Summarize
+	input.Summarize = func(shard uint32) ShardSummary {
+		summary := summarize(shard)
+		summary.FileCount = min(summary.FileCount, 1) * fileCount
+		return summary
+	}
+	input.VisitFiles = func(_ uint32, visit func(content.ID, uint64)) error {
+		for index := range fileCount {
+			visit(content.ID{0, 0, byte(index % 2)}, 1)
+		}
+		return nil
+	}
+	if actual := s.planners[0].MeasureHealth(input).NoHolderFileCount; actual != fileCount/2 {
+		t.Errorf("noHolderFileCount=%d, expected %d", actual, fileCount/2)
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
@@ -135,7 +136,10 @@ type Service struct {
 	plannerMutex sync.Mutex
 	planner      *repair.Planner
 	planRevision uint64
-	health       healthCache
+
+	// healthMutex is locked before plannerMutex.
+	healthMutex sync.Mutex
+	health      healthCache
 
 	checkerMutex    sync.Mutex
 	checker         *repair.Checker
@@ -179,6 +183,13 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	workers.Go(func() { s.trackRefusals(ctx) })
 	workers.Go(func() { s.runDisplacer(ctx) })
+	workers.Go(func() {
+		for wakeup.Sleep(ctx, s.pollInterval) == nil {
+			if input, ok := s.readInput(); ok {
+				s.measureHealth(input, s.config.Policy.RepairStartTimeout) // It records an incident that nobody watches.
+			}
+		}
+	})
 	ticker := time.NewTicker(s.pollInterval)
 	defer ticker.Stop()
 	var state pollState
@@ -209,7 +220,6 @@ func (s *Service) poll(state *pollState) {
 	plan := s.planner.Plan(input)
 	s.planRevision = plan.Revision
 	s.plannerMutex.Unlock()
-	s.measureHealth(input, s.config.Policy.RepairStartTimeout) // It records an incident that nobody watches.
 	plan = s.omitDisplaced(plan)
 	s.assignShards(plan, state)
 	s.latestPlan.Store(&plan)

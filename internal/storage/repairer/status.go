@@ -12,34 +12,46 @@ import (
 // maxEstimateSeconds keeps an estimate within the range of a duration.
 const maxEstimateSeconds = 10 * 365 * 24 * 3600
 
+// healthIntervalFactor times the duration of a measurement is the least interval between two.
+const healthIntervalFactor = 5
+
 // healthCache saves a scan of every shard, which takes 10 ms, for each request of the metrics.
 type healthCache struct {
 	repair.Health
 	measuredAt   time.Time
+	duration     time.Duration
 	planRevision uint64
 	roots        [2]signing.Hash
 	incidents    incidentTracker
 }
 
+// measureHealth does not delay the planner, since it may visit every file of the archive.
 func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) healthCache {
 	roots := s.config.Ledger.Current().Header.ListRoots()
-	s.plannerMutex.Lock()
-	defer s.plannerMutex.Unlock()
+	s.healthMutex.Lock()
+	defer s.healthMutex.Unlock()
 	cache := &s.health
-	isUnchanged := s.planRevision > 0 && cache.planRevision == s.planRevision && cache.roots == roots
-	// The time of a scan grows with the shards that have files, and so does the interval between scans.
-	maxAge = max(maxAge, s.config.Policy.RepairStartTimeout/time.Duration(s.config.Policy.ShardCount())*time.Duration(cache.ShardCount))
-	if !isUnchanged && input.Now.Sub(cache.measuredAt) >= maxAge {
-		*cache = healthCache{s.planner.MeasureHealth(input), input.Now, s.planRevision, roots, cache.incidents}
-		if !cache.IsStarting {
-			cache.incidents.observeHealth(input.Snapshot, &s.config.Policy, cache.AtRiskFileCount)
-		}
+	// The time of a scan grows with the shards that have files and with the files at risk, and so does the interval between scans.
+	maxAge = max(maxAge, s.config.Policy.RepairStartTimeout/time.Duration(s.config.Policy.ShardCount())*time.Duration(cache.ShardCount), healthIntervalFactor*cache.duration)
+	s.plannerMutex.Lock()
+	revision := s.planRevision
+	if (revision > 0 && cache.planRevision == revision && cache.roots == roots) || input.Now.Sub(cache.measuredAt) < maxAge {
+		s.plannerMutex.Unlock()
+		return *cache
+	}
+	planner, startedAt := repair.CopyTimers(s.planner), time.Now()
+	s.plannerMutex.Unlock()
+	health := planner.MeasureHealth(input)
+	*cache = healthCache{health, input.Now, time.Since(startedAt), revision, roots, cache.incidents}
+	if !cache.IsStarting {
+		cache.incidents.observeHealth(input.Snapshot, &s.config.Policy, cache.AtRiskFileCount)
 	}
 	return *cache
 }
 
 // Status describes the replication of the whole archive, as this server sees it. It is
-// at most Policy.RepairStartTimeout old, and leaves the paths of shards empty. The
+// at most Policy.RepairStartTimeout old, or five times as old as a measurement takes, and
+// leaves the paths of shards empty. The
 // estimate assumes that the files at risk need one more copy, at the rate that verified
 // servers report. The caller must not modify the result.
 func (s *Service) Status() protocol.RepairReport {
