@@ -24,3 +24,7 @@ a server with 2 million files, and at least 36 MB in all for a mesh of 600. A fe
 Each node keeps up to 64 bytes for each file of the archive, and the tracker up to 8 versions of that. Eight cheats can fill that limit. Lists of honest servers then get no credit, as before.
 
 **Found on the way.** The test for a retraction and the choice of new files to sample compared whole lists, and then scanned or sampled every shard with a range. They now compare by shard.
+
+**A second limit.** `status` counted at most 200,000 files singly, because it ran inside the repair planner's loop. In further shards a holder with a gap counted for nothing:
+300,000 files without a holder where 150,000 were lost (`TestHealthCountsAnyNumberOfRetainedFiles`). The measurement now has its own goroutine and no limit, and takes at most a fifth of a core.
+A request for the status waits for a running measurement. Counting those 300,000 files took 0.19 s on a loaded machine, without the reads of the ledger.
