@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // abandonedChangeFixture is a mesh with an undecided change, which no server reports.
@@ -159,6 +160,28 @@ func TestUnchangedPublishUndoesAChangeThatPrecedesItsFence(t *testing.T) {
 		t.Fatalf("Publish = %+v, %v; expected a replacement of the change that was pending", result.Files, err)
 	}
 	checkRead(t, openReader(t, f.mesh, client.Options{}), "directory/file", []byte(storedText))
+}
+
+// The plan cannot tell its own earlier command from a concurrent one, whose change it must not undo.
+func TestKnownIssueLateCertificateFailsTheNextPublish(t *testing.T) {
+	t.Parallel()
+	f := abandonChange(t, "directory/new")
+	certifyAbandoned := sync.OnceFunc(func() { f.mesh.Source.Advance(f.change) })
+	for _, server := range f.mesh.Servers {
+		interceptRoute(server, protocol.ChangesRoute, func(_ http.ResponseWriter, _ *http.Request, serveNext func()) {
+			certifyAbandoned()
+			serveNext()
+		})
+	}
+	files := []client.SourceFile{newSourceFile("directory/new", storedText)}
+	_, err := f.publisher.Publish(t.Context(), files, client.PublishOptions{Replace: true})
+	if err != nil && !errors.Is(err, client.ErrConflict) {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, err == nil, "Publish = %v", err)
+	if _, err := f.publisher.Publish(t.Context(), files, client.PublishOptions{Replace: true}); err != nil {
+		t.Errorf("the repeated Publish = %v", err)
+	}
 }
 
 // The plan is from an epoch without the file, which another call then adds with the same content.

@@ -90,6 +90,7 @@ func (g *globalOptions) runWithMembership(command *cobra.Command, run func(chang
 
 // runWithConfirmedMembership is runWithMembership for a command whose result rests on the newest epoch.
 func (g *globalOptions) runWithConfirmedMembership(command *cobra.Command, run func(changeContext) error) error {
+	g.isOneCommand = true
 	return g.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 		if _, err := archive.Refresh(command.Context()); err != nil {
 			return err

@@ -41,6 +41,7 @@ func (f *publisherFlags) runWithPublisher(command *cobra.Command, global *global
 	if err != nil {
 		return err
 	}
+	global.isOneCommand = true
 	return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 		publisher := archive.NewPublisher(key)
 		publisher.Timeout = f.timeout

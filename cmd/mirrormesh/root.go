@@ -39,6 +39,8 @@ type globalOptions struct {
 	manifestCacheBytes int64
 	// noWait is client.Options.NoWait.
 	noWait bool
+	// isOneCommand is client.Options.IsOneCommand. Commands that change the archive set it.
+	isOneCommand bool
 }
 
 // requireArchiveFile returns the path of the trust file, or a usage error if none is named.

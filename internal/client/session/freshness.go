@@ -26,11 +26,13 @@ const (
 var CertificateKey identity.Hash
 
 // freshnessKeeper runs the requests that a [renewal.State] decides on. Only its queries ask for
-// certificates. Each of those makes commands wait, so a command sends none.
+// certificates. Each of those makes commands wait, unless it is an instant one.
 type freshnessKeeper struct {
 	client        *Client
 	onUnconfirmed func(model.Epoch)
 	search        singleFlight
+	// isOneCommand is [model.Options.IsOneCommand].
+	isOneCommand bool
 
 	mutex sync.Mutex
 	state renewal.State
@@ -78,23 +80,27 @@ func (k *freshnessKeeper) PrepareQuery(query protocol.Query) *PendingQuery {
 	return pending
 }
 
-// createNonces returns the nonces of a query that asks for a certificate. The first is zero while the clock
-// accepts certificates, and otherwise the second.
-func (k *freshnessKeeper) createNonces() (nonce identity.Hash, fallbackNonce protocol.Nonce) {
+// addNonce completes a query that asks for a certificate. It requires a nonce unless the clock accepts certificates.
+func (k *freshnessKeeper) addNonce(query *protocol.Query) {
 	var needsNonce bool
 	k.UseState(func(state *renewal.State) { needsNonce = state.NeedsNonce(time.Now()) })
 	if needsNonce {
-		return freshness.NewNonce(), fallbackNonce
+		query.Nonce = freshness.NewNonce()
+		return
 	}
-	_, _ = rand.Read(fallbackNonce[:]) // It never fails.
-	return nonce, fallbackNonce
+	query.IsInstant = k.isOneCommand
+	_, _ = rand.Read(query.FallbackNonce[:]) // It never fails.
 }
 
 // acceptCertificate returns nil if proof covers the answer to query, which was sent at sentAt.
 // The checkpoint must have reached the epoch of proof.
 func (k *freshnessKeeper) acceptCertificate(proof *freshness.Certificate, query protocol.Query, sentAt time.Time) error {
 	now, nonce := time.Now(), query.SelectNonce(proof.ExpiryUnixMilli == 0)
-	validUntil, err := renewal.ComputeValidity(*proof, nonce, sentAt, now)
+	accepted := *proof
+	if query.IsInstant { // The command began before the nonce was created, so an instant certificate covers all of its reads.
+		accepted.IsInstant = false
+	}
+	validUntil, err := renewal.ComputeValidity(accepted, nonce, sentAt, now)
 	k.UseState(func(state *renewal.State) {
 		if err == nil {
 			state.RecordCertificate(now, validUntil)

@@ -85,7 +85,7 @@ func (c *Client) SendQuery(ctx context.Context, target *Server, pending *Pending
 	for {
 		query, sentAt := pending.query, time.Now()
 		if query.Fresh {
-			query.Nonce, query.FallbackNonce = c.Freshness.createNonces()
+			c.Freshness.addNonce(&query)
 		}
 		encodedQuery := signing.Encode(query)
 		data, relay, err := c.callQuery(ctx, target, encodedQuery, pending)

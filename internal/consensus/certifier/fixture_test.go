@@ -138,7 +138,7 @@ func (s *testServer) becomeLiar(replayed *Proof) {
 // hasProof reports whether a new client of s gets a certificate.
 func (s *testServer) hasProof() bool {
 	if s.Holder.config.hasSoleSigner() {
-		return s.ProveNonce(s.mesh.t.Context(), freshness.NewNonce()) != nil
+		return s.ProveNonce(s.mesh.t.Context(), freshness.NewNonce(), false) != nil
 	}
 	return s.FindProof(s.mesh.t.Context()) != nil
 }

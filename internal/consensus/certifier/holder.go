@@ -117,14 +117,22 @@ func (h *Holder) FindFreshEpoch(ctx context.Context) (epoch uint64, ok bool) {
 	return held.epoch, true
 }
 
+// fetchNonceProof returns a certificate that includes nonce. With isInstant it may also be an instant one, or have an expiry.
+func fetchNonceProof(ctx context.Context, upstream *source, nonce signing.Hash, isInstant bool) (*Proof, error) {
+	if isInstant {
+		// After ErrClock the voters are renewing for other servers, so commands wait anyway.
+		if proof, err := upstream.instants.proveNonce(ctx, nonce); !errors.Is(err, freshness.ErrClock) {
+			return proof, err
+		}
+	}
+	return upstream.nonces.proveNonce(ctx, nonce)
+}
+
 // fetchInstantProof returns a proof that is valid for the caller, or nil.
 func (h *Holder) fetchInstantProof(ctx context.Context) *heldProof {
 	ctx, cancel := context.WithTimeout(ctx, maxSparseReadDelay)
 	defer cancel()
-	proof, err := h.fetcher.source.instants.proveNonce(ctx, freshness.NewNonce())
-	if errors.Is(err, freshness.ErrClock) { // The voters are renewing for other servers, so commands wait anyway.
-		proof, err = h.fetcher.source.nonces.proveNonce(ctx, freshness.NewNonce())
-	}
+	proof, err := fetchNonceProof(ctx, h.fetcher.source, freshness.NewNonce(), true)
 	switch {
 	case err != nil:
 		return nil
@@ -166,9 +174,15 @@ func (h *Holder) waitForImport(ctx context.Context, epoch uint64, timeout time.D
 }
 
 // ProveNonce returns a certificate that includes nonce, or nil. It waits for the voters unless renewals fail.
-func (h *Holder) ProveNonce(ctx context.Context, nonce signing.Hash) *Proof {
-	if h.config.CheckHalted() == nil && (!h.fetcher.isFailing() || h.selectProof(time.Now()) != nil) {
-		if proof, err := h.fetcher.source.nonces.proveNonce(ctx, nonce); err == nil {
+// With isInstant it makes no command wait, and may return an instant certificate or one with an expiry.
+func (h *Holder) ProveNonce(ctx context.Context, nonce signing.Hash, isInstant bool) *Proof {
+	startedAt := time.Now()
+	held := h.selectProof(startedAt)
+	if isInstant && held != nil && held.ExpiryUnixMilli != 0 {
+		return h.finishLookup(ctx, held, startedAt).Proof
+	}
+	if h.config.CheckHalted() == nil && (!h.fetcher.isFailing() || held != nil) {
+		if proof, err := fetchNonceProof(ctx, h.fetcher.source, nonce, isInstant); err == nil {
 			h.waitForImport(ctx, proof.Header.Epoch, maxReadDelay)
 			return proof
 		}

@@ -177,7 +177,7 @@ func TestHaltedServerSignsNothingAndHasNoCertificate(t *testing.T) {
 	runMesh(t, 4, 0, func(m *testMesh) {
 		m.readFor(2*time.Second, time.Second, m.servers)
 		m.servers[0].isHalted.Store(true)
-		if m.servers[0].hasProof() || m.servers[0].ProveNonce(m.t.Context(), freshness.NewNonce()) != nil || !m.servers[1].hasProof() {
+		if m.servers[0].hasProof() || m.servers[0].ProveNonce(m.t.Context(), freshness.NewNonce(), false) != nil || !m.servers[1].hasProof() {
 			t.Error("expected a certificate on every server but the halted one")
 		}
 		m.servers[1].isHalted.Store(true)
@@ -232,7 +232,7 @@ func TestLyingRelayCannotMakeAServerPassOnAnInvalidCertificate(t *testing.T) {
 		var requests sync.WaitGroup
 		for range 3 {
 			requests.Go(func() {
-				if proof := m.servers[4].ProveNonce(m.t.Context(), freshness.NewNonce()); proof != nil && len(proof.NoncePath) > freshness.MaxNoncePathLength {
+				if proof := m.servers[4].ProveNonce(m.t.Context(), freshness.NewNonce(), false); proof != nil && len(proof.NoncePath) > freshness.MaxNoncePathLength {
 					t.Errorf("noncePathLength=%d exceeds %d", len(proof.NoncePath), freshness.MaxNoncePathLength)
 				}
 			})
@@ -251,7 +251,7 @@ func TestNoncesShareOneCertificate(t *testing.T) {
 				for index := range nonceCount {
 					go func() {
 						nonce := freshness.NewNonce()
-						proof := m.servers[index%len(m.servers)].ProveNonce(m.t.Context(), nonce)
+						proof := m.servers[index%len(m.servers)].ProveNonce(m.t.Context(), nonce, false)
 						if proof == nil {
 							errs <- fmt.Errorf("nonce %d has no certificate", index)
 							return

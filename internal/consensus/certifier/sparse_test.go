@@ -85,3 +85,18 @@ func TestSparseReadUsesTheCertificateOfABusyVoter(t *testing.T) {
 		})
 	}
 }
+
+func TestInstantQueryOfAClientMakesNoCommandWait(t *testing.T) {
+	for _, voterCount := range []int{1, 4} {
+		runMesh(t, voterCount, 1, func(m *testMesh) {
+			mirror, nonce := m.servers[voterCount], freshness.NewNonce()
+			if proof := mirror.ProveNonce(m.t.Context(), nonce, true); proof == nil || proof.CheckInstant(nonce) != nil {
+				t.Errorf("voterCount=%d: proof=%+v, expected one that includes the nonce", voterCount, proof)
+			}
+			m.source.Advance()
+			if wait := mirror.collectWait(); wait != 0 {
+				t.Errorf("voterCount=%d: wait=%v, expected 0", voterCount, wait)
+			}
+		})
+	}
+}

@@ -80,6 +80,8 @@ type Query struct {
 	// FallbackNonce replaces a zero Nonce if the voters sign no expiry: see [freshness.HasSoleSigner]. A client
 	// cannot know that beforehand, since the voters may have changed after its Epoch.
 	FallbackNonce Nonce `cbor:"25,keyasint,omitzero"`
+	// IsInstant, with FallbackNonce, asks for an instant certificate of that nonce unless the server has one with an expiry.
+	IsInstant bool `cbor:"26,keyasint,omitempty"`
 	// WithWaits asks for [Answer.Waits] of Epoch or a later one. It implies Newest.
 	WithWaits bool `cbor:"23,keyasint,omitempty"`
 	// WithChangedPages adds the result of [FindChangedPages] to an answer under another manifest root than Root.
@@ -124,8 +126,8 @@ type RowScan struct {
 }
 
 // SelectNonce returns the nonce that the certificate for q includes, or zero if that has an expiry.
-func (q Query) SelectNonce(hasSoleSigner bool) signing.Hash {
-	if hasSoleSigner && q.Nonce == (signing.Hash{}) {
+func (q Query) SelectNonce(usesFallback bool) signing.Hash {
+	if usesFallback && q.Nonce == (signing.Hash{}) {
 		copy(q.Nonce[:], q.FallbackNonce[:])
 	}
 	return q.Nonce

@@ -21,8 +21,8 @@ type Freshness interface {
 	FindProof(ctx context.Context) *certifier.Proof
 	// FindFreshEpoch returns the earliest epoch from which an answer is fresh. ok is false without a certificate.
 	FindFreshEpoch(ctx context.Context) (epoch uint64, ok bool)
-	// ProveNonce returns a certificate that includes nonce, or nil.
-	ProveNonce(ctx context.Context, nonce signing.Hash) *certifier.Proof
+	// ProveNonce returns a certificate that includes nonce, or nil. With isInstant it may also be an instant one, or have an expiry.
+	ProveNonce(ctx context.Context, nonce signing.Hash, isInstant bool) *certifier.Proof
 	// CollectWaits returns a quorum's acknowledgements of the ledger's epoch.
 	CollectWaits(ctx context.Context) (*freshness.Waits, error)
 }
@@ -35,12 +35,12 @@ func addFreshness(ctx context.Context, config Config, query protocol.Query, answ
 			return nil, &statusError{http.StatusServiceUnavailable, err}
 		}
 	}
-	switch nonce := query.SelectNonce(freshness.HasSoleSigner(len(config.Ledger.Current().Voters))); {
+	switch nonce := query.SelectNonce(query.IsInstant || freshness.HasSoleSigner(len(config.Ledger.Current().Voters))); {
 	case !query.Fresh || query.Pinned:
 	case nonce == signing.Hash{}:
 		proof = config.Freshness.FindProof(ctx)
 	default:
-		proof = config.Freshness.ProveNonce(ctx, nonce)
+		proof = config.Freshness.ProveNonce(ctx, nonce, query.IsInstant)
 	}
 	if proof == nil {
 		return nil, nil

@@ -39,7 +39,7 @@ func (v voters) FindProof(context.Context) *certifier.Proof {
 	return certifier.NewProof(signed)
 }
 
-func (v voters) ProveNonce(_ context.Context, nonce signing.Hash) *certifier.Proof {
+func (v voters) ProveNonce(_ context.Context, nonce signing.Hash, _ bool) *certifier.Proof {
 	if v.server.IsIsolated.Load() {
 		return nil
 	}
