@@ -27,6 +27,7 @@ func newTagCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 			directory, name := unescapePath(arguments[0]), arguments[1]
+			global.isOneCommand = true
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 				taggedEpoch, err := archive.NewPublisher(key).CreateTag(command.Context(), directory, name, epoch)
 				if err != nil {
