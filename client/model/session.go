@@ -34,6 +34,10 @@ type Options struct {
 	// NoWait makes every change return at its certificate. Without it, the call waits up to 4 s longer, until no
 	// reader can get an unmarked answer from before the change. This client reads its own changes either way.
 	NoWait bool
+	// IsOneCommand is for a client that makes one change and is closed. Its own reads then add no wait to that change,
+	// and may miss other commands that have returned after Open, for up to 2.5 s. It is off because a
+	// long-lived reader must see those. See journal/freshness-quorum-and-nonces.md.
+	IsOneCommand bool
 	// TLS overrides the system's roots for https servers.
 	TLS *tls.Config
 	// DialContext, if set, opens every TCP connection, for example from a chosen local address.

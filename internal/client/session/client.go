@@ -93,7 +93,7 @@ func New(file *trustfile.File, options model.Options) (*Client, error) {
 	})
 	c.Servers, c.Locator.client, c.Locator.lookupSlots = servers, c, semaphore.NewWeighted(maxCandidateLookupCount)
 	c.DigestLookupSlots = semaphore.NewWeighted(maxDigestLookupCount)
-	c.Freshness.client, c.Freshness.onUnconfirmed = c, options.OnUnconfirmed
+	c.Freshness.client, c.Freshness.onUnconfirmed, c.Freshness.isOneCommand = c, options.OnUnconfirmed, options.IsOneCommand
 	c.SearchesBeforeMark = options.SearchesBeforeMark
 	c.Lifetime, c.cancel = context.WithCancel(context.Background())
 	return c, nil

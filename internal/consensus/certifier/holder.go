@@ -86,6 +86,9 @@ func newHolder(config Config, tasks *taskGroup, fetcher *fetcher) *Holder {
 			Name: "mirrormesh_freshness_unavailable_total", Help: "Lookups for which this server had no freshness certificate.",
 		}),
 	}
+	for _, outcome := range []string{"expiry", "nonce", "instant", "failed"} {
+		h.renewalCounts.WithLabelValues(outcome) // Each series starts at 0.
+	}
 	h.held.Store(new([]*heldProof))
 	return h
 }
