@@ -50,6 +50,7 @@ The model of deadlines has a mutation for each of the two rules, and one for the
 | An instant certificate for each query | Each would wait for a batch of 250 ms. Not built |
 | **`Options.IsOneCommand`: one instant certificate covers the next 2.5 s** | A command need reflect only what had returned before it began |
 
+With 4 voters on a loaded machine, in one run each, `retire` took 3.99 s before and 0.09 s after, and `admin purge` 3.97 and 0.20 s.
 A long-lived library client cannot use that, so its `Retire` still waits.
 
 ## Two refusals that stay

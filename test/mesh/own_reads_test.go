@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -18,7 +19,7 @@ func TestCommandsStartNoRenewalOfCertificates(t *testing.T) {
 		return sums[0]
 	}
 	expected := -1.0
-	for ctx := mesh.newContext(); expected != countRenewals(); mesh.require(testnet.Sleep(ctx, 2*time.Second)) { // The set-up has read.
+	for ctx := mesh.newContext(); expected != countRenewals(); mesh.require(testnet.Sleep(ctx, freshness.MaxWait)) { // The set-up has read.
 		expected = countRenewals()
 	}
 	for _, arguments := range [][]string{
