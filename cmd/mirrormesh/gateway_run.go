@@ -21,6 +21,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/statusrelay"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/redirect"
 )
@@ -48,11 +50,11 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 		return nil, err
 	}
 	routes := p.newHealthRoutes()
-	routes.Handle("/", gateway.NewRelay(serverURLs))
+	routes.Handle("/", statusrelay.New(serverURLs))
 	archiveCatalog := catalog.NewClient(archive)
 	settings := gateway.Config{
-		Catalog: archiveCatalog, Cache: configureGatewayCache(options.cacheSize), Fallback: routes,
-		TLS: certificates.TLS, TrustedProxies: trustedProxies, Logger: logger, Metrics: p.metrics,
+		Config:   verified.Config{Catalog: archiveCatalog, Cache: configureGatewayCache(options.cacheSize), Logger: logger, Metrics: p.metrics},
+		Fallback: routes, TLS: certificates.TLS, TrustedProxies: trustedProxies,
 	}
 	if options.redirects {
 		regions, err := redirect.LoadRegionMap(options.regionMapFile, options.geoIPFile, options.region)

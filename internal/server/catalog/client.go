@@ -1,4 +1,4 @@
-// Package catalog implements gateway.Catalog: over a server's own ledger, and
+// Package catalog implements lookup.Catalog: over a server's own ledger, and
 // over the client library for a gateway on a reader's machine.
 //
 // Invariant: every answer comes from a certified manifest, and "not found" is
@@ -17,11 +17,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// Client is a gateway.Catalog and a gateway.HolderReader that trusts no server.
+// Client is a lookup.Catalog and a lookup.HolderReader that trusts no server.
 type Client struct {
 	// UsesCache makes Resolve answer from the cache while a freshness certificate covers it. That saves a round
 	// trip, and shows a change only once its command has returned. Without it, each request asks a server.
@@ -39,21 +39,21 @@ func NewClient(archive *client.Client) *Client {
 	return &Client{client: archive, auditedSlot: make(chan struct{}, 1)}
 }
 
-// Resolve implements gateway.Catalog.
-func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
+// Resolve implements lookup.Catalog.
+func (c *Client) Resolve(ctx context.Context, reference lookup.Reference) (lookup.File, error) {
 	c.client.DiscoverServers()
 	text, epoch := reference.Path, reference.Epoch
 	if (strings.HasPrefix(text, "blake3:") || strings.HasPrefix(text, "sha256:")) && !strings.Contains(text, "/") {
 		text = "/" + text // The client would read this top-level name as a hash.
 	}
 	switch {
-	case reference.Kind == gateway.ByBLAKE3:
+	case reference.Kind == lookup.ByBLAKE3:
 		text = "blake3:" + reference.Hash.String()
-	case reference.Kind == gateway.BySHA256:
+	case reference.Kind == lookup.BySHA256:
 		text = "sha256:" + reference.Hash.String()
 	case epoch == 0:
-		return gateway.File{}, fmt.Errorf("path=%q: %w in epoch=0", reference.Path, gateway.ErrNotFound)
-	case epoch == gateway.LatestEpoch:
+		return lookup.File{}, fmt.Errorf("path=%q: %w in epoch=0", reference.Path, lookup.ErrNotFound)
+	case epoch == lookup.LatestEpoch:
 		epoch = 0
 	}
 	resolve := c.client.Resolve
@@ -64,11 +64,11 @@ func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	if err == nil && file.RetiredEpoch != 0 {
 		err = &client.RetiredError{File: file}
 	}
-	if reference.Kind == gateway.ByPath && (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)) {
+	if reference.Kind == lookup.ByPath && (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)) {
 		// The certificate of the miss covers a directory of that name too.
 		for _, listError := range c.client.List(ctx, reference.Path, client.ListOptions{Epoch: cmp.Or(epoch, c.client.Epoch().Number)}) {
 			if listError == nil {
-				return gateway.File{}, fmt.Errorf("path=%q %w", reference.Path, gateway.ErrIsDirectory)
+				return lookup.File{}, fmt.Errorf("path=%q %w", reference.Path, lookup.ErrIsDirectory)
 			} else if !errors.Is(listError, client.ErrNotFound) {
 				err = listError
 			}
@@ -79,31 +79,31 @@ func (c *Client) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	return converted, translateError(err)
 }
 
-func convertClientFile(file client.File) gateway.File {
+func convertClientFile(file client.File) lookup.File {
 	object := content.Object{ID: file.BLAKE3, SHA256: file.SHA256, Size: file.Size}
-	return gateway.File{
+	return lookup.File{
 		Path: file.Path, Object: object, AddedEpoch: file.AddedEpoch,
 		ModifiedUnix: file.Modified.Unix(), AddedUnix: max(0, file.AddedTime.Unix()), IsRetired: file.RetiredEpoch != 0,
 	}
 }
 
-// RefreshEpoch implements gateway.Catalog.
+// RefreshEpoch implements lookup.Catalog.
 func (c *Client) RefreshEpoch(ctx context.Context) (uint64, error) {
 	epoch, _, err := c.ConfirmEpoch(ctx)
 	return epoch, err
 }
 
-// ConfirmEpoch implements gateway.Catalog.
+// ConfirmEpoch implements lookup.Catalog.
 func (c *Client) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
 	newest, err := c.client.FindNewestEpoch(ctx)
 	return newest.Number, err == nil && !newest.IsUnconfirmed, translateError(err)
 }
 
-// IsRecentlyConfirmed implements gateway.Catalog.
+// IsRecentlyConfirmed implements lookup.Catalog.
 func (c *Client) IsRecentlyConfirmed(context.Context) bool { return !c.client.Epoch().IsUnconfirmed }
 
-// List implements gateway.Catalog.
-func (c *Client) List(ctx context.Context, query gateway.ListQuery, visit func(gateway.ListEntry) error) error {
+// List implements lookup.Catalog.
+func (c *Client) List(ctx context.Context, query lookup.ListQuery, visit func(lookup.ListEntry) error) error {
 	if query.Epoch == 0 {
 		return nil // The genesis has no files, and the client reads 0 as the newest epoch.
 	}
@@ -117,7 +117,7 @@ func (c *Client) List(ctx context.Context, query gateway.ListQuery, visit func(g
 			return translateError(err)
 		}
 		name, isDirectory := strings.CutSuffix(child.Name, "/")
-		entry := gateway.ListEntry{Name: name, IsDirectory: isDirectory}
+		entry := lookup.ListEntry{Name: name, IsDirectory: isDirectory}
 		if !isDirectory {
 			entry.File = convertClientFile(child.File)
 		}
@@ -128,7 +128,7 @@ func (c *Client) List(ctx context.Context, query gateway.ListQuery, visit func(g
 	return nil
 }
 
-// FindAddress implements gateway.Catalog.
+// FindAddress implements lookup.Catalog.
 func (c *Client) FindAddress(ctx context.Context) (string, error) {
 	members, err := c.client.FetchMembership(ctx)
 	if err != nil {
@@ -137,8 +137,8 @@ func (c *Client) FindAddress(ctx context.Context) (string, error) {
 	return members.Address, nil
 }
 
-// Mirrors implements gateway.Catalog. Its callers pass the URLs on to readers, so it derives them from signed attestations.
-func (c *Client) Mirrors(ctx context.Context, file gateway.File) ([]download.Mirror, error) {
+// Mirrors implements lookup.Catalog. Its callers pass the URLs on to readers, so it derives them from signed attestations.
+func (c *Client) Mirrors(ctx context.Context, file lookup.File) ([]download.Mirror, error) {
 	audited, err := c.getAuditedMap(ctx)
 	if err != nil {
 		return nil, translateError(err)
@@ -173,13 +173,13 @@ func ConvertMirrors(mirrors []client.Mirror) []download.Mirror {
 	return converted
 }
 
-// ReadRange implements gateway.HolderReader.
-func (c *Client) ReadRange(ctx context.Context, file gateway.File, offset, length int64, output io.Writer) (int64, error) {
+// ReadRange implements lookup.HolderReader.
+func (c *Client) ReadRange(ctx context.Context, file lookup.File, offset, length int64, output io.Writer) (int64, error) {
 	result, err := c.client.ReadFile(ctx, convertFile(file), client.ReadOptions{Range: client.Range{Offset: offset, Length: length}}, output)
 	return result.ByteCount, translateError(err)
 }
 
-func convertFile(file gateway.File) client.File {
+func convertFile(file lookup.File) client.File {
 	return client.File{
 		Path: file.Path, Size: file.Object.Size, BLAKE3: file.Object.ID, SHA256: file.Object.SHA256,
 		Modified: time.Unix(file.ModifiedUnix, 0).UTC(), AddedEpoch: file.AddedEpoch,
@@ -203,9 +203,9 @@ func translateError(err error) error {
 	case isRetired:
 		return newRetiredError(retired.File.Path, retired.File.RetiredEpoch, retired.File.Reason, retired.File.BLAKE3)
 	case errors.Is(err, client.ErrRetired):
-		return translatedError{err, gateway.ErrRetired}
+		return translatedError{err, lookup.ErrRetired}
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrUnknownEpoch), errors.Is(err, client.ErrInvalidArgument):
-		return translatedError{err, gateway.ErrNotFound}
+		return translatedError{err, lookup.ErrNotFound}
 	}
 	return err
 }

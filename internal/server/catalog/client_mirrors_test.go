@@ -5,7 +5,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
 // The servers of apitest report each other as verified, and sign no attestation.
@@ -18,7 +18,7 @@ func TestClientListsNoMirrorOnUnsignedHints(t *testing.T) {
 	}
 	defer func() { _ = archive.Close() }()
 	catalog := NewClient(archive)
-	file, err := catalog.Resolve(t.Context(), gateway.Reference{Path: "file", Epoch: gateway.LatestEpoch})
+	file, err := catalog.Resolve(t.Context(), lookup.Reference{Path: "file", Epoch: lookup.LatestEpoch})
 	if err != nil {
 		t.Fatal(err)
 	}

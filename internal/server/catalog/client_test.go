@@ -12,13 +12,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
 func TestGatewayNamesTheEpochReasonAndHashOfARetiredFile(t *testing.T) {
 	file := client.File{Path: "file", BLAKE3: client.Hash{1}, RetiredEpoch: 7, Reason: "two\nlines"}
 	actual, expected := translateError(&client.RetiredError{File: file}), `epoch=7: reason="two\nlines", blake3:`+file.BLAKE3.String()
-	if !errors.Is(actual, gateway.ErrRetired) || !strings.HasSuffix(actual.Error(), expected) {
+	if !errors.Is(actual, lookup.ErrRetired) || !strings.HasSuffix(actual.Error(), expected) {
 		t.Errorf("translateError = %v, expected ErrRetired with the suffix %q", actual, expected)
 	}
 }
@@ -50,7 +50,7 @@ func TestConfirmationDuringALookupUnmarksNoReplacedVersion(t *testing.T) {
 		}
 		return body
 	}))
-	file, err := catalog.Resolve(t.Context(), byPath("file", gateway.LatestEpoch))
+	file, err := catalog.Resolve(t.Context(), byPath("file", lookup.LatestEpoch))
 	if err != nil || (file.AddedEpoch == oldEpoch && !file.IsUnconfirmed && catalog.IsRecentlyConfirmed(t.Context())) {
 		t.Errorf("addedEpoch=%d error=%v, expected the new version or a mark", file.AddedEpoch, err)
 	}
@@ -80,9 +80,9 @@ func TestGatewayThatReadsNoBytesLearnsFurtherServers(t *testing.T) {
 		catalog := openClientCatalog(t, mesh)
 		for deadline := time.Now().Add(time.Minute); !isAsked.Load(); time.Sleep(10 * time.Millisecond) {
 			if isListing {
-				err = catalog.List(t.Context(), gateway.ListQuery{Epoch: epoch}, func(gateway.ListEntry) error { return nil })
+				err = catalog.List(t.Context(), lookup.ListQuery{Epoch: epoch}, func(lookup.ListEntry) error { return nil })
 			} else {
-				_, err = catalog.Resolve(t.Context(), byPath("file", gateway.LatestEpoch))
+				_, err = catalog.Resolve(t.Context(), byPath("file", lookup.LatestEpoch))
 			}
 			if _, refreshErr := catalog.RefreshEpoch(t.Context()); time.Now().After(deadline) {
 				t.Fatalf("isListing=%t: the gateway asks only its seed; error=%v", isListing, errors.Join(err, refreshErr))

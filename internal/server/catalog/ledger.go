@@ -15,7 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -46,7 +46,7 @@ type Directory interface {
 	DescribeLink() protocol.Link
 }
 
-// Ledger is the gateway.Replica of a server. All exported fields are required.
+// Ledger is the lookup.Replica of a server. All exported fields are required.
 type Ledger struct {
 	Ledger    *ledger.Ledger
 	Catchup   Catchup
@@ -66,17 +66,17 @@ func (l *Ledger) checkReady() error {
 	}
 }
 
-// Resolve implements gateway.Catalog. A miss costs what a hit costs, except in an epoch that the server lacks.
-func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gateway.File, error) {
+// Resolve implements lookup.Catalog. A miss costs what a hit costs, except in an epoch that the server lacks.
+func (l *Ledger) Resolve(ctx context.Context, reference lookup.Reference) (lookup.File, error) {
 	if err := l.checkReady(); err != nil {
-		return gateway.File{}, err
+		return lookup.File{}, err
 	}
 	freshEpoch, hasProof := l.findFreshEpoch(ctx)
 	result := l.resolveStored(reference)
-	isPinnedAhead := reference.Kind == gateway.ByPath && reference.Epoch != gateway.LatestEpoch && reference.Epoch > result.epoch
+	isPinnedAhead := reference.Kind == lookup.ByPath && reference.Epoch != lookup.LatestEpoch && reference.Epoch > result.epoch
 	if isPinnedAhead { // Its command may not have waited.
 		if _, err := l.Catchup.FindNewestEpoch(ctx); err != nil {
-			return gateway.File{}, err
+			return lookup.File{}, err
 		}
 	}
 	if isPinnedAhead || !hasProof || result.epoch < freshEpoch {
@@ -88,26 +88,26 @@ func (l *Ledger) Resolve(ctx context.Context, reference gateway.Reference) (gate
 	case result.err == nil:
 		result.file.IsUnconfirmed = true
 		return result.file, nil
-	case reference.Kind != gateway.ByPath, errors.Is(result.err, gateway.ErrRetired) && l.mayBeRestored(reference):
-		return result.file, gateway.ConvertUnconfirmedNotFound(result.err, gateway.LatestEpoch, result.epoch)
+	case reference.Kind != lookup.ByPath, errors.Is(result.err, lookup.ErrRetired) && l.mayBeRestored(reference):
+		return result.file, lookup.ConvertUnconfirmedNotFound(result.err, lookup.LatestEpoch, result.epoch)
 	default:
-		return result.file, gateway.ConvertUnconfirmedNotFound(result.err, reference.Epoch, result.epoch)
+		return result.file, lookup.ConvertUnconfirmedNotFound(result.err, reference.Epoch, result.epoch)
 	}
 }
 
 // mayBeRestored reports whether a later epoch can end the retirement of the version that reference selects by path.
-func (l *Ledger) mayBeRestored(reference gateway.Reference) bool {
+func (l *Ledger) mayBeRestored(reference lookup.Reference) bool {
 	tree := l.Ledger.Current().Tree
 	entry, _, err := tree.Lookup(reference.Path, reference.Epoch)
 	isRestorable, nextErr := tree.IsRestorable(entry)
 	return isRestorable || err != nil || nextErr != nil
 }
 
-// ResolveLocally implements gateway.Replica. While the ledger is known to be behind, it checks a
+// ResolveLocally implements lookup.Replica. While the ledger is known to be behind, it checks a
 // live file against the newer epoch, which may have retired it.
-func (l *Ledger) ResolveLocally(reference gateway.Reference) (gateway.File, uint64, error) {
+func (l *Ledger) ResolveLocally(reference lookup.Reference) (lookup.File, uint64, error) {
 	if err := l.checkReady(); err != nil {
-		return gateway.File{}, 0, err
+		return lookup.File{}, 0, err
 	}
 	newer := l.Catchup.NewerEpoch()
 	result := l.resolveStored(reference)
@@ -118,7 +118,7 @@ func (l *Ledger) ResolveLocally(reference gateway.Reference) (gateway.File, uint
 }
 
 // resolveStored resolves reference in the ledger's epoch.
-func (l *Ledger) resolveStored(reference gateway.Reference) resolution {
+func (l *Ledger) resolveStored(reference lookup.Reference) resolution {
 	state := l.Ledger.Current()
 	result := resolution{epoch: state.Header.Epoch}
 	var isCached bool
@@ -127,7 +127,7 @@ func (l *Ledger) resolveStored(reference gateway.Reference) resolution {
 		return result
 	}
 	reference.Path = strings.Clone(reference.Path) // It may be part of a larger request.
-	if reference.Kind == gateway.ByPath {
+	if reference.Kind == lookup.ByPath {
 		if result.err = checkNotSkipped(state, reference.Epoch); result.err == nil {
 			result.file, result.err = resolvePath(state.Tree, result.epoch, reference.Path, reference.Epoch)
 		}
@@ -143,7 +143,7 @@ func (l *Ledger) resolveStored(reference gateway.Reference) resolution {
 // checkNotSkipped refuses an epoch that a recovery has skipped. A lost history may have had other files in it.
 func checkNotSkipped(state *ledger.State, epoch uint64) error {
 	if state.Members.BaseEpochs.IsSkipped(epoch, state.Header.Epoch) {
-		return fmt.Errorf("epoch=%d was %w: a recovery has skipped it", epoch, gateway.ErrRetired)
+		return fmt.Errorf("epoch=%d was %w: a recovery has skipped it", epoch, lookup.ErrRetired)
 	}
 	return nil
 }
@@ -157,18 +157,18 @@ func checkNewerEpoch(state *ledger.State, newer *catchup.NewerEpoch, epoch uint6
 }
 
 // resolvePath resolves path as of epoch in tree, the manifest of newestEpoch.
-func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint64) (gateway.File, error) {
-	if epoch == gateway.LatestEpoch {
+func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint64) (lookup.File, error) {
+	if epoch == lookup.LatestEpoch {
 		epoch = newestEpoch
 	} else if epoch > newestEpoch {
-		return gateway.File{}, fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, gateway.ErrNotFound, newestEpoch)
+		return lookup.File{}, fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, lookup.ErrNotFound, newestEpoch)
 	}
 	if err := manifest.ValidatePath(path); err != nil {
-		return gateway.File{}, fmt.Errorf("%w: %w", gateway.ErrNotFound, err)
+		return lookup.File{}, fmt.Errorf("%w: %w", lookup.ErrNotFound, err)
 	}
 	entry, _, err := tree.Lookup(path, epoch)
 	if err != nil {
-		return gateway.File{}, err
+		return lookup.File{}, err
 	}
 	availability := entry.AvailabilityAt(epoch)
 	if availability == manifest.Readable {
@@ -178,17 +178,17 @@ func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint
 	switch {
 	case err != nil:
 	case isDirectory:
-		err = fmt.Errorf("path=%q %w", path, gateway.ErrIsDirectory)
+		err = fmt.Errorf("path=%q %w", path, lookup.ErrIsDirectory)
 	case availability == manifest.Retired:
 		err = newRetiredError(path, entry.RetiredEpoch, entry.Reason, entry.Object.ID)
 	default:
-		err = fmt.Errorf("path=%q: %w in epoch=%d", path, gateway.ErrNotFound, epoch)
+		err = fmt.Errorf("path=%q: %w in epoch=%d", path, lookup.ErrNotFound, epoch)
 	}
-	return gateway.File{}, err
+	return lookup.File{}, err
 }
 
-func convertEntry(entry manifest.Entry) gateway.File {
-	return gateway.File{
+func convertEntry(entry manifest.Entry) lookup.File {
+	return lookup.File{
 		Path: entry.Path, Object: entry.Object, AddedEpoch: entry.AddedEpoch,
 		ModifiedUnix: entry.ModifiedUnix, AddedUnix: entry.AddedUnix, IsRetired: entry.IsRetired(),
 	}
@@ -196,23 +196,23 @@ func convertEntry(entry manifest.Entry) gateway.File {
 
 // newRetiredError returns the body of a 410 for a path.
 func newRetiredError(path string, retiredEpoch uint64, reason string, id content.ID) error {
-	return fmt.Errorf("path=%q was %w in epoch=%d: reason=%q, blake3:%s", path, gateway.ErrRetired, retiredEpoch, reason, id)
+	return fmt.Errorf("path=%q was %w in epoch=%d: reason=%q, blake3:%s", path, lookup.ErrRetired, retiredEpoch, reason, id)
 }
 
-func (l *Ledger) resolveHash(reference gateway.Reference) (gateway.File, error) {
-	record, exists, err := l.Ledger.LookupHash(reference.Hash, reference.Kind == gateway.BySHA256)
+func (l *Ledger) resolveHash(reference lookup.Reference) (lookup.File, error) {
+	record, exists, err := l.Ledger.LookupHash(reference.Hash, reference.Kind == lookup.BySHA256)
 	switch {
 	case err != nil:
-		return gateway.File{}, err
+		return lookup.File{}, err
 	case !exists:
-		return gateway.File{}, fmt.Errorf("hash=%s: %w", reference.Hash, gateway.ErrNotFound)
+		return lookup.File{}, fmt.Errorf("hash=%s: %w", reference.Hash, lookup.ErrNotFound)
 	case !record.IsLive():
-		return gateway.File{}, fmt.Errorf("hash=%s was %w in epoch=%d", reference.Hash, gateway.ErrRetired, record.RetiredEpoch)
+		return lookup.File{}, fmt.Errorf("hash=%s was %w in epoch=%d", reference.Hash, lookup.ErrRetired, record.RetiredEpoch)
 	}
-	return gateway.File{Path: record.Path, Object: record.Object, AddedEpoch: record.AddedEpoch}, nil
+	return lookup.File{Path: record.Path, Object: record.Object, AddedEpoch: record.AddedEpoch}, nil
 }
 
-// RefreshEpoch implements gateway.Catalog.
+// RefreshEpoch implements lookup.Catalog.
 func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 	if err := l.checkReady(); err != nil {
 		return 0, err
@@ -220,7 +220,7 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 	return l.Catchup.FindNewestEpoch(ctx)
 }
 
-// ConfirmEpoch implements gateway.Catalog.
+// ConfirmEpoch implements lookup.Catalog.
 func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
 	if err := l.checkReady(); err != nil {
 		return 0, false, err
@@ -234,9 +234,9 @@ func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bo
 	return epoch, hasProof && epoch >= freshEpoch, nil
 }
 
-// List implements gateway.Catalog. Each batch uses the newest tree, which answers
+// List implements lookup.Catalog. Each batch uses the newest tree, which answers
 // for every past epoch, so a slow reader does not outlast the pages of an old root.
-func (l *Ledger) List(ctx context.Context, query gateway.ListQuery, visit func(gateway.ListEntry) error) error {
+func (l *Ledger) List(ctx context.Context, query lookup.ListQuery, visit func(lookup.ListEntry) error) error {
 	if query.Directory != "" && manifest.ValidatePath(query.Directory) != nil {
 		return nil
 	}
@@ -248,7 +248,7 @@ func (l *Ledger) List(ctx context.Context, query gateway.ListQuery, visit func(g
 		}
 		for _, child := range children {
 			name, isDirectory := strings.CutSuffix(child.Name, "/")
-			entry := gateway.ListEntry{Name: name, IsDirectory: isDirectory, File: convertEntry(child.Entry)}
+			entry := lookup.ListEntry{Name: name, IsDirectory: isDirectory, File: convertEntry(child.Entry)}
 			if err := visit(entry); err != nil {
 				return err
 			}
@@ -271,13 +271,13 @@ func (l *Ledger) FindOperator(key signing.PublicKey) (int, bool) {
 	return members.Servers[index].OperatorIndex, true
 }
 
-// FindAddress implements gateway.Catalog.
+// FindAddress implements lookup.Catalog.
 func (l *Ledger) FindAddress(context.Context) (string, error) {
 	return l.Ledger.Current().Members.Address, nil
 }
 
-// Mirrors implements gateway.Catalog.
-func (l *Ledger) Mirrors(_ context.Context, file gateway.File) ([]download.Mirror, error) {
+// Mirrors implements lookup.Catalog.
+func (l *Ledger) Mirrors(_ context.Context, file lookup.File) ([]download.Mirror, error) {
 	// The object may be older than this path, and audited since then.
 	record, exists, err := l.Ledger.LookupID(file.Object.ID)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
 type fakeCatchup struct {
@@ -50,14 +50,14 @@ func newTestCatalog(t *testing.T) (*Ledger, *ledgertest.Ledger, *fakeCatchup) {
 	return &Ledger{Ledger: store.Ledger, Catchup: catchup, Freshness: catchup}, store, catchup
 }
 
-func byPath(path string, epoch uint64) gateway.Reference {
-	return gateway.Reference{Path: path, Epoch: epoch}
+func byPath(path string, epoch uint64) lookup.Reference {
+	return lookup.Reference{Path: path, Epoch: epoch}
 }
 
 func TestResolutionsFollowEveryEpoch(t *testing.T) {
 	catalog, store, _ := newTestCatalog(t)
 	first, second := content.DescribeBytes([]byte("first")), content.DescribeBytes([]byte("second"))
-	expect := func(reference gateway.Reference, expected content.Object, expectedError error) {
+	expect := func(reference lookup.Reference, expected content.Object, expectedError error) {
 		t.Helper()
 		for range 2 {
 			if actual, err := catalog.Resolve(t.Context(), reference); actual.Object != expected || !errors.Is(err, expectedError) {
@@ -65,39 +65,39 @@ func TestResolutionsFollowEveryEpoch(t *testing.T) {
 			}
 		}
 	}
-	latest, byHash, none := byPath("d/f", gateway.LatestEpoch), gateway.Reference{Kind: gateway.BySHA256, Hash: first.SHA256}, content.Object{}
-	expect(latest, none, gateway.ErrNotFound)
+	latest, byHash, none := byPath("d/f", lookup.LatestEpoch), lookup.Reference{Kind: lookup.BySHA256, Hash: first.SHA256}, content.Object{}
+	expect(latest, none, lookup.ErrNotFound)
 	store.Publish(map[string][]byte{"d/f": []byte("first")})
 	expect(latest, first, nil)
 	expect(byHash, first, nil)
 	expect(byPath("d/f", 1), first, nil)
-	expect(byPath("d/f", 0), none, gateway.ErrNotFound)
-	expect(byPath("d/f", 2), none, gateway.ErrNotFound)
-	expect(byPath("d", gateway.LatestEpoch), none, gateway.ErrIsDirectory)
-	expect(byPath("\x00", gateway.LatestEpoch), none, gateway.ErrNotFound)
+	expect(byPath("d/f", 0), none, lookup.ErrNotFound)
+	expect(byPath("d/f", 2), none, lookup.ErrNotFound)
+	expect(byPath("d", lookup.LatestEpoch), none, lookup.ErrIsDirectory)
+	expect(byPath("\x00", lookup.LatestEpoch), none, lookup.ErrNotFound)
 	store.Publish(map[string][]byte{"d/f": []byte("second")})
 	expect(latest, second, nil)
 	expect(byHash, first, nil)
 	expect(byPath("d/f", 1), first, nil)
 	store.RetireVersion("withdrawn", "d/f", 1)
-	expect(byHash, none, gateway.ErrRetired)
-	expect(byPath("d/f", 1), none, gateway.ErrRetired)
+	expect(byHash, none, lookup.ErrRetired)
+	expect(byPath("d/f", 1), none, lookup.ErrRetired)
 	store.Publish(map[string][]byte{"a": nil})
 	expect(latest, second, nil)
 	store.Retire("withdrawn", "d/f")
 	store.Publish(map[string][]byte{"b": nil, "z": nil})
-	expect(latest, none, gateway.ErrRetired)
+	expect(latest, none, lookup.ErrRetired)
 	store.Publish(map[string][]byte{"d/f/g": []byte("first")})
-	expect(latest, none, gateway.ErrIsDirectory)
+	expect(latest, none, lookup.ErrIsDirectory)
 	expect(byHash, first, nil)
 	deletedEpoch := store.Apply(changesettest.Delete(store.Tree(), "d/f/g")).Header.Epoch
-	expect(byPath("d/f/g", gateway.LatestEpoch), none, gateway.ErrNotFound)
+	expect(byPath("d/f/g", lookup.LatestEpoch), none, lookup.ErrNotFound)
 	expect(byPath("d/f/g", deletedEpoch-1), first, nil)
 	expect(byHash, first, nil)
 	store.RetireVersion("withdrawn", "d/f/g", deletedEpoch-1)
-	expect(byPath("d/f/g", gateway.LatestEpoch), none, gateway.ErrNotFound)
-	expect(byPath("d/f/g", deletedEpoch-1), none, gateway.ErrRetired)
-	expect(byPath("d", deletedEpoch), none, gateway.ErrNotFound)
+	expect(byPath("d/f/g", lookup.LatestEpoch), none, lookup.ErrNotFound)
+	expect(byPath("d/f/g", deletedEpoch-1), none, lookup.ErrRetired)
+	expect(byPath("d", deletedEpoch), none, lookup.ErrNotFound)
 }
 
 func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
@@ -107,8 +107,8 @@ func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
 		files[fmt.Sprintf("d/%04d", index)] = nil
 	}
 	epoch := store.Publish(files).Header.Epoch
-	var actual []gateway.ListEntry
-	err := catalog.List(t.Context(), gateway.ListQuery{Directory: "d", Epoch: epoch}, func(entry gateway.ListEntry) error {
+	var actual []lookup.ListEntry
+	err := catalog.List(t.Context(), lookup.ListQuery{Directory: "d", Epoch: epoch}, func(entry lookup.ListEntry) error {
 		actual = append(actual, entry)
 		if len(actual) == 1 {
 			store.Retire("withdrawn", "d/sub/f")
@@ -116,7 +116,7 @@ func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {
 		}
 		return nil
 	})
-	if expected := (gateway.ListEntry{Name: "sub", IsDirectory: true}); err != nil || len(actual) != len(files) || actual[len(actual)-1] != expected {
+	if expected := (lookup.ListEntry{Name: "sub", IsDirectory: true}); err != nil || len(actual) != len(files) || actual[len(actual)-1] != expected {
 		t.Errorf("List = %d entries, %v; expected %d that end with %+v", len(actual), err, len(files), expected)
 	}
 }
@@ -126,20 +126,20 @@ func TestIsolatedServerReportsOnlyTheAbsenceThatItKnows(t *testing.T) {
 	store.Publish(map[string][]byte{"live": {1}, "retired": {2}, "directory/file": {3}})
 	store.Retire("obsolete", "retired")
 	catchup.isIsolated = true
-	for reference, expected := range map[gateway.Reference]error{
-		byPath("live", gateway.LatestEpoch): nil, byPath("retired", 2): gateway.ErrRetired, byPath("absent", 2): gateway.ErrNotFound,
-		byPath("directory", 2): gateway.ErrIsDirectory,
+	for reference, expected := range map[lookup.Reference]error{
+		byPath("live", lookup.LatestEpoch): nil, byPath("retired", 2): lookup.ErrRetired, byPath("absent", 2): lookup.ErrNotFound,
+		byPath("directory", 2): lookup.ErrIsDirectory,
 	} {
 		if _, err := catalog.Resolve(t.Context(), reference); !errors.Is(err, expected) {
 			t.Errorf("Resolve(%+v) = %v, expected %v", reference, err, expected)
 		}
 	}
-	for _, reference := range []gateway.Reference{
-		byPath("absent", gateway.LatestEpoch), byPath("live", 3), byContent("absent"),
-		byPath("retired", gateway.LatestEpoch), byContent("\x02"), byPath("directory", gateway.LatestEpoch),
+	for _, reference := range []lookup.Reference{
+		byPath("absent", lookup.LatestEpoch), byPath("live", 3), byContent("absent"),
+		byPath("retired", lookup.LatestEpoch), byContent("\x02"), byPath("directory", lookup.LatestEpoch),
 	} {
 		_, err := catalog.Resolve(t.Context(), reference)
-		if err == nil || errors.Is(err, gateway.ErrNotFound) || errors.Is(err, gateway.ErrRetired) || errors.Is(err, gateway.ErrIsDirectory) {
+		if err == nil || errors.Is(err, lookup.ErrNotFound) || errors.Is(err, lookup.ErrRetired) || errors.Is(err, lookup.ErrIsDirectory) {
 			t.Errorf("Resolve(%+v) = %v, expected an error that means unavailable", reference, err)
 		}
 	}
@@ -149,7 +149,7 @@ func TestFileKeepsTheConfirmationOfItsResolution(t *testing.T) {
 	catalog, store, catchup := newTestCatalog(t)
 	store.Publish(map[string][]byte{"file": {1}})
 	for _, catchup.isIsolated = range []bool{true, false} {
-		file, err := catalog.Resolve(t.Context(), byPath("file", gateway.LatestEpoch))
+		file, err := catalog.Resolve(t.Context(), byPath("file", lookup.LatestEpoch))
 		if err != nil || file.IsUnconfirmed != catchup.isIsolated {
 			t.Errorf("isUnconfirmed=%t error=%v, expected %t", file.IsUnconfirmed, err, catchup.isIsolated)
 		}
@@ -159,8 +159,8 @@ func TestFileKeepsTheConfirmationOfItsResolution(t *testing.T) {
 func TestOnlyALookupOfAnUnknownEpochAsksPeers(t *testing.T) {
 	catalog, store, peers := newTestCatalog(t)
 	peers.onRefresh = func() { store.Publish(map[string][]byte{"f": []byte("x")}) }
-	for _, reference := range []gateway.Reference{byPath("f", gateway.LatestEpoch), byContent("x"), byPath("f", 0)} {
-		if _, err := catalog.Resolve(t.Context(), reference); !errors.Is(err, gateway.ErrNotFound) || store.Current().Header.Epoch != 0 {
+	for _, reference := range []lookup.Reference{byPath("f", lookup.LatestEpoch), byContent("x"), byPath("f", 0)} {
+		if _, err := catalog.Resolve(t.Context(), reference); !errors.Is(err, lookup.ErrNotFound) || store.Current().Header.Epoch != 0 {
 			t.Errorf("Resolve(%+v) = %v at epoch=%d, expected ErrNotFound without a poll", reference, err, store.Current().Header.Epoch)
 		}
 	}
@@ -172,7 +172,7 @@ func TestOnlyALookupOfAnUnknownEpochAsksPeers(t *testing.T) {
 		t.Errorf("Resolve in an epoch that is being fetched: %v, expected ErrBehind", err)
 	}
 	peers.ready = make(chan struct{})
-	_, resolveError := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch))
+	_, resolveError := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch))
 	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, errNotReady) || !errors.Is(resolveError, errNotReady) {
 		t.Errorf("before Ready: Resolve = %v, RefreshEpoch = %v; expected errNotReady", resolveError, err)
 	}
@@ -182,10 +182,10 @@ func TestServerBehindItsCertificateMarksFilesAndReportsNoMiss(t *testing.T) {
 	catalog, store, peers := newTestCatalog(t)
 	store.Publish(map[string][]byte{"f": []byte("x")})
 	peers.missingEpochCount = 1
-	if file, err := catalog.Resolve(t.Context(), byPath("f", gateway.LatestEpoch)); err != nil || !file.IsUnconfirmed {
+	if file, err := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch)); err != nil || !file.IsUnconfirmed {
 		t.Errorf("Resolve of a live file = %+v, %v; expected IsUnconfirmed", file, err)
 	}
-	if _, err := catalog.Resolve(t.Context(), byPath("new", gateway.LatestEpoch)); err == nil || gateway.IsMiss(err) {
+	if _, err := catalog.Resolve(t.Context(), byPath("new", lookup.LatestEpoch)); err == nil || lookup.IsMiss(err) {
 		t.Errorf("Resolve of an absent path = %v, expected an error that means unavailable", err)
 	}
 	if _, isConfirmed, err := catalog.ConfirmEpoch(t.Context()); err != nil || isConfirmed {

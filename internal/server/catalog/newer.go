@@ -12,7 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
 // importTimeout is how long a lookup that no proof answers waits for the ledger.
@@ -26,7 +26,7 @@ const maxSearchedVersionCount = 64
 
 // resolution is the answer to a reference in one epoch.
 type resolution struct {
-	file  gateway.File
+	file  lookup.File
 	epoch uint64
 	err   error
 }
@@ -45,7 +45,7 @@ func (l *Ledger) findFreshEpoch(ctx context.Context) (epoch uint64, hasProof boo
 
 // resolveNewest resolves reference in the newest known epoch, which the ledger may lack. A server
 // without a certificate may be cut off, so it does not delay a live file for a page that it has failed to fetch.
-func (l *Ledger) resolveNewest(ctx context.Context, reference gateway.Reference, hasProof bool) resolution {
+func (l *Ledger) resolveNewest(ctx context.Context, reference lookup.Reference, hasProof bool) resolution {
 	newer := l.Catchup.NewerEpoch()
 	local := l.resolveStored(reference)
 	switch {
@@ -59,9 +59,9 @@ func (l *Ledger) resolveNewest(ctx context.Context, reference gateway.Reference,
 }
 
 // resolveAhead resolves reference in tree, which is one of newer. local is the result from the ledger, in an earlier epoch.
-func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference gateway.Reference, local resolution) resolution {
+func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference lookup.Reference, local resolution) resolution {
 	result := resolution{epoch: newer.Epoch}
-	if reference.Kind == gateway.ByPath {
+	if reference.Kind == lookup.ByPath {
 		if result.err = checkNewerEpoch(l.Ledger.Current(), newer, reference.Epoch); result.err == nil {
 			result.file, result.err = resolvePath(tree, newer.Epoch, reference.Path, reference.Epoch)
 		}
@@ -95,24 +95,24 @@ func (l *Ledger) FindNewerEntry(_ context.Context, record ledger.ObjectRecord) (
 
 // findReadableVersion returns a version of path that has digest and is not retired, or the zero file.
 // It examines the newest maxSearchedVersionCount of those that were added up to epoch.
-func findReadableVersion(tree manifest.Tree, digest protocol.Digest, path string, epoch uint64) (gateway.File, error) {
+func findReadableVersion(tree manifest.Tree, digest protocol.Digest, path string, epoch uint64) (lookup.File, error) {
 	for range maxSearchedVersionCount {
 		entry, exists, err := tree.Lookup(path, epoch)
 		if err != nil || !exists {
-			return gateway.File{}, err
+			return lookup.File{}, err
 		}
 		if !entry.IsRetired() && digest.Matches(entry) {
-			return gateway.File{Path: path, Object: entry.Object, AddedEpoch: entry.AddedEpoch}, nil
+			return lookup.File{Path: path, Object: entry.Object, AddedEpoch: entry.AddedEpoch}, nil
 		}
 		epoch = entry.AddedEpoch - 1
 	}
-	return gateway.File{}, nil
+	return lookup.File{}, nil
 }
 
 // locateHash proves that a hash is readable in tree, at the ledger's version or at a path that a peer names. The
 // manifest is ordered by path, so nothing proves the opposite: the error is then catchup.ErrBehind.
-func (l *Ledger) locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference gateway.Reference) (file gateway.File, err error) {
-	digest := protocol.Digest{Hash: reference.Hash, IsSHA256: reference.Kind == gateway.BySHA256}
+func (l *Ledger) locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference lookup.Reference) (file lookup.File, err error) {
+	digest := protocol.Digest{Hash: reference.Hash, IsSHA256: reference.Kind == lookup.BySHA256}
 	record, exists, err := l.Ledger.LookupHash(digest.Hash, digest.IsSHA256)
 	if exists && record.IsLive() {
 		file, err = findReadableVersion(tree, digest, record.Path, cmp.Or(record.LookupEpoch(), l.Ledger.Current().Header.Epoch))
@@ -132,7 +132,7 @@ func (l *Ledger) locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree
 }
 
 // listChildren lists one batch, from the ledger if that has query.Epoch.
-func (l *Ledger) listChildren(query gateway.ListQuery) ([]manifest.Child, error) {
+func (l *Ledger) listChildren(query lookup.ListQuery) ([]manifest.Child, error) {
 	if newer := l.Catchup.NewerEpoch(); newer != nil && l.Ledger.Current().Header.Epoch < query.Epoch {
 		if err := checkNewerEpoch(l.Ledger.Current(), newer, query.Epoch); err != nil {
 			return nil, err
@@ -149,7 +149,7 @@ func (l *Ledger) listChildren(query gateway.ListQuery) ([]manifest.Child, error)
 	return listBatch(state.Tree, query)
 }
 
-func listBatch(tree manifest.Tree, query gateway.ListQuery) (children []manifest.Child, err error) {
+func listBatch(tree manifest.Tree, query lookup.ListQuery) (children []manifest.Child, err error) {
 	if !query.IsRecursive {
 		return tree.List(query.Directory, query.AfterName, query.Epoch, query.BatchSize)
 	}

@@ -20,7 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
 // stalledNetwork is the network of a server that cannot finish an import: it gets no change set and
@@ -109,7 +109,7 @@ func startLaggingServer(t *testing.T, emptyEpochCount int) laggingServer {
 		<-service.Ready()
 	}
 	server := laggingServer{&Ledger{Ledger: local.Ledger, Catchup: services[0], Freshness: laggingFreshness{source, network}}, source, network}
-	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "old/0001", nil)
+	server.expect(t, byPath("old/0001", lookup.LatestEpoch), "old/0001", nil)
 
 	publishDirectory("new")
 	source.Retire("withdrawn", "old/0001")
@@ -120,7 +120,7 @@ func startLaggingServer(t *testing.T, emptyEpochCount int) laggingServer {
 	return server
 }
 
-func (s laggingServer) expect(t *testing.T, reference gateway.Reference, expectedContent string, expectedError error) {
+func (s laggingServer) expect(t *testing.T, reference lookup.Reference, expectedContent string, expectedError error) {
 	t.Helper()
 	actual, err := s.Resolve(t.Context(), reference)
 	if !errors.Is(err, expectedError) || err == nil && actual.Object != content.DescribeBytes([]byte(expectedContent)) {
@@ -128,30 +128,30 @@ func (s laggingServer) expect(t *testing.T, reference gateway.Reference, expecte
 	}
 }
 
-func byContent(text string) gateway.Reference {
-	return gateway.Reference{Kind: gateway.BySHA256, Hash: content.DescribeBytes([]byte(text)).SHA256}
+func byContent(text string) lookup.Reference {
+	return lookup.Reference{Kind: lookup.BySHA256, Hash: content.DescribeBytes([]byte(text)).SHA256}
 }
 
 func TestLaggingServerAnswersFromTheNewestCertifiedEpoch(t *testing.T) {
 	for name, emptyEpochCount := range map[string]int{"change set": 0, "import": 10} {
 		t.Run(name, func(t *testing.T) {
 			server := startLaggingServer(t, emptyEpochCount)
-			server.expect(t, byPath("new/0300", gateway.LatestEpoch), "new/0300", nil)
+			server.expect(t, byPath("new/0300", lookup.LatestEpoch), "new/0300", nil)
 			server.expect(t, byPath("new/0300", 2), "new/0300", nil)
 			server.expect(t, byContent("new/0599"), "new/0599", nil)
 			server.expect(t, byContent("old/0003"), "old/0003", nil)
-			server.expect(t, byPath("old/0001", gateway.LatestEpoch), "", gateway.ErrRetired)
-			server.expect(t, byPath("old/0002", gateway.LatestEpoch), "replaced", nil)
-			server.expect(t, byPath("new", gateway.LatestEpoch), "", gateway.ErrIsDirectory)
-			server.expect(t, byPath("new/0300", 1), "", gateway.ErrNotFound)
+			server.expect(t, byPath("old/0001", lookup.LatestEpoch), "", lookup.ErrRetired)
+			server.expect(t, byPath("old/0002", lookup.LatestEpoch), "replaced", nil)
+			server.expect(t, byPath("new", lookup.LatestEpoch), "", lookup.ErrIsDirectory)
+			server.expect(t, byPath("new/0300", 1), "", lookup.ErrNotFound)
 
 			expectedEpoch := server.source.Current().Header.Epoch
-			if _, epoch, err := server.ResolveLocally(byPath("old/0001", gateway.LatestEpoch)); !errors.Is(err, gateway.ErrRetired) || epoch != expectedEpoch {
+			if _, epoch, err := server.ResolveLocally(byPath("old/0001", lookup.LatestEpoch)); !errors.Is(err, lookup.ErrRetired) || epoch != expectedEpoch {
 				t.Errorf("ResolveLocally = epoch %d, %v; expected ErrRetired in epoch %d", epoch, err, expectedEpoch)
 			}
 			var names []string
 			epoch, err := server.RefreshEpoch(t.Context())
-			err = errors.Join(err, server.List(t.Context(), gateway.ListQuery{Epoch: epoch}, func(entry gateway.ListEntry) error {
+			err = errors.Join(err, server.List(t.Context(), lookup.ListQuery{Epoch: epoch}, func(entry lookup.ListEntry) error {
 				names = append(names, entry.Name)
 				return nil
 			}))
@@ -170,7 +170,7 @@ func TestAbsentPathsOnALaggingServerFetchEachPageOnce(t *testing.T) {
 	var requests sync.WaitGroup
 	for index := range 300 {
 		requests.Go(func() {
-			server.expect(t, byPath(fmt.Sprintf("new/0300-%d", index), gateway.LatestEpoch), "", gateway.ErrNotFound)
+			server.expect(t, byPath(fmt.Sprintf("new/0300-%d", index), lookup.LatestEpoch), "", lookup.ErrNotFound)
 		})
 	}
 	// One page of each level, with an allowance for hedges.
@@ -183,7 +183,7 @@ func TestAbsentPathsOnALaggingServerFetchEachPageOnce(t *testing.T) {
 func TestUnprovenHashIsNeitherServedNorReportedMissing(t *testing.T) {
 	server := startLaggingServer(t, 0)
 	server.network.falseLocation.Store(new("old/0003"))
-	server.expect(t, byPath("new/0000", gateway.LatestEpoch), "new/0000", nil)
+	server.expect(t, byPath("new/0000", lookup.LatestEpoch), "new/0000", nil)
 	var requests sync.WaitGroup
 	for _, text := range []string{"new/0001", "old/0001"} {
 		requests.Go(func() { server.expect(t, byContent(text), "", catchup.ErrBehind) })
@@ -191,22 +191,22 @@ func TestUnprovenHashIsNeitherServedNorReportedMissing(t *testing.T) {
 	requests.Wait()
 	server.network.isReleased.Store(true)
 	server.expect(t, byContent("new/0001"), "new/0001", nil)
-	server.expect(t, byContent("old/0001"), "", gateway.ErrRetired)
-	server.expect(t, byContent("absent"), "", gateway.ErrNotFound)
+	server.expect(t, byContent("old/0001"), "", lookup.ErrRetired)
+	server.expect(t, byContent("absent"), "", lookup.ErrNotFound)
 }
 
 func TestServerThatIsCutOffDuringAnImportDoesNotGoBack(t *testing.T) {
 	server := startLaggingServer(t, 0)
-	server.expect(t, byPath("absent", gateway.LatestEpoch), "", gateway.ErrNotFound)
-	server.expect(t, byPath("old/0001", gateway.LatestEpoch), "", gateway.ErrRetired)
+	server.expect(t, byPath("absent", lookup.LatestEpoch), "", lookup.ErrNotFound)
+	server.expect(t, byPath("old/0001", lookup.LatestEpoch), "", lookup.ErrRetired)
 	server.network.isCutOff.Store(true)
-	server.expect(t, byPath("old/0599", gateway.LatestEpoch), "old/0599", nil)
-	if file, err := server.Resolve(t.Context(), byPath("old/0001", gateway.LatestEpoch)); err == nil || gateway.IsMiss(err) || !strings.Contains(err.Error(), "was retired") {
+	server.expect(t, byPath("old/0599", lookup.LatestEpoch), "old/0599", nil)
+	if file, err := server.Resolve(t.Context(), byPath("old/0001", lookup.LatestEpoch)); err == nil || lookup.IsMiss(err) || !strings.Contains(err.Error(), "was retired") {
 		t.Errorf("Resolve of a retired path = %+v, %v; expected an unconfirmed retirement", file, err)
 	}
-	server.expect(t, byPath("new/0300", gateway.LatestEpoch), "", catchup.ErrNoPage)
+	server.expect(t, byPath("new/0300", lookup.LatestEpoch), "", catchup.ErrNoPage)
 	entryCount := 0
-	err := server.List(t.Context(), gateway.ListQuery{Directory: "old", Epoch: 1}, func(gateway.ListEntry) error {
+	err := server.List(t.Context(), lookup.ListQuery{Directory: "old", Epoch: 1}, func(lookup.ListEntry) error {
 		entryCount++
 		return nil
 	})
@@ -222,7 +222,7 @@ func TestMirrorsOfAFileAheadOfTheLedgerUseItsOwnEpoch(t *testing.T) {
 		actual = addedEpoch
 		return nil
 	})
-	if _, err := catalog.Mirrors(t.Context(), gateway.File{Object: content.DescribeBytes(nil), AddedEpoch: 7}); err != nil || actual != 7 {
+	if _, err := catalog.Mirrors(t.Context(), lookup.File{Object: content.DescribeBytes(nil), AddedEpoch: 7}); err != nil || actual != 7 {
 		t.Errorf("Mirrors = %v with addedEpoch=%d, expected 7", err, actual)
 	}
 }
@@ -237,7 +237,7 @@ func (directoryFunc) DescribeLink() protocol.Link { return protocol.Link{} }
 
 func TestLaggingServerFindsTheNewerEntryOfARecord(t *testing.T) {
 	server := startLaggingServer(t, 10)
-	server.expect(t, byPath("new/0300", gateway.LatestEpoch), "new/0300", nil)
+	server.expect(t, byPath("new/0300", lookup.LatestEpoch), "new/0300", nil)
 	for _, path := range []string{"old/0001", "old/0002", "old/0003"} {
 		record, _, err := server.Ledger.Ledger.LookupID(content.DescribeBytes([]byte(path)).ID)
 		entry, found := server.FindNewerEntry(t.Context(), record)
@@ -249,19 +249,19 @@ func TestLaggingServerFindsTheNewerEntryOfARecord(t *testing.T) {
 
 func TestUnprovenFileIsMarkedUntilAReconnectedServerFetchesItsPage(t *testing.T) {
 	server := startLaggingServer(t, 0)
-	server.expect(t, byPath("absent", gateway.LatestEpoch), "", gateway.ErrNotFound)
+	server.expect(t, byPath("absent", lookup.LatestEpoch), "", lookup.ErrNotFound)
 	server.source.Retire("withdrawn", "old/0599")
 	for server.Catchup.NewerEpoch().Epoch < server.source.Current().Header.Epoch {
 		server.waitForConfirmation(t)
 	}
 	server.network.isCutOff.Store(true)
-	retired := byPath("old/0599", gateway.LatestEpoch)
+	retired := byPath("old/0599", lookup.LatestEpoch)
 	if file, err := server.Resolve(t.Context(), retired); err != nil || !file.IsUnconfirmed {
 		t.Errorf("Resolve without peers = %+v, %v; expected IsUnconfirmed", file, err)
 	}
 	server.network.isCutOff.Store(false)
 	server.waitForConfirmation(t)
-	if file, err := server.Resolve(t.Context(), retired); !errors.Is(err, gateway.ErrRetired) {
+	if file, err := server.Resolve(t.Context(), retired); !errors.Is(err, lookup.ErrRetired) {
 		t.Errorf("Resolve after the reconnection = %+v, %v; expected ErrRetired", file, err)
 	}
 }

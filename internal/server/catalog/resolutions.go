@@ -5,7 +5,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
 const (
@@ -22,11 +22,11 @@ type resolutionCache struct {
 	mutex sync.RWMutex
 	// epoch is the one in which files is known to be right.
 	epoch     uint64
-	files     map[gateway.Reference]gateway.File
+	files     map[lookup.Reference]lookup.File
 	byteCount int
 }
 
-func (c *resolutionCache) lookup(state *ledger.State, reference gateway.Reference) (gateway.File, bool) {
+func (c *resolutionCache) lookup(state *ledger.State, reference lookup.Reference) (lookup.File, bool) {
 	c.mutex.RLock()
 	file, ok := c.files[reference]
 	epoch := c.epoch
@@ -59,14 +59,14 @@ func (c *resolutionCache) advance(state *ledger.State) {
 	}
 }
 
-func (c *resolutionCache) store(epoch uint64, reference gateway.Reference, file gateway.File) {
+func (c *resolutionCache) store(epoch uint64, reference lookup.Reference, file lookup.File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if epoch != c.epoch {
 		return
 	}
 	if c.files == nil || c.byteCount > maxResolutionCacheBytes {
-		c.files, c.byteCount = map[gateway.Reference]gateway.File{}, 0
+		c.files, c.byteCount = map[lookup.Reference]lookup.File{}, 0
 	}
 	c.files[reference] = file
 	c.byteCount += resolutionOverheadBytes + len(file.Path)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
 func TestIsolatedServerDoesNotCallARestorableVersionRetired(t *testing.T) {
@@ -16,7 +16,7 @@ func TestIsolatedServerDoesNotCallARestorableVersionRetired(t *testing.T) {
 	store.Publish(map[string][]byte{"file": {2}})
 	for _, isIsolated := range []bool{false, true} {
 		catchup.isIsolated = isIsolated
-		if _, err := catalog.Resolve(t.Context(), byPath("file", 1)); err == nil || gateway.IsMiss(err) == isIsolated {
+		if _, err := catalog.Resolve(t.Context(), byPath("file", 1)); err == nil || lookup.IsMiss(err) == isIsolated {
 			t.Errorf("isIsolated=%t: err=%v, expected \"retired\" only from a connected server", isIsolated, err)
 		}
 	}

@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
-// ScanVersions implements gateway.Catalog.
-func (l *Ledger) ScanVersions(_ context.Context, file gateway.File, afterEpoch uint64, visit func(gateway.File)) error {
+// ScanVersions implements lookup.Catalog.
+func (l *Ledger) ScanVersions(_ context.Context, file lookup.File, afterEpoch uint64, visit func(lookup.File)) error {
 	newer := l.Catchup.NewerEpoch()
 	state := l.Ledger.Current()
 	tree := state.Tree
@@ -24,8 +24,8 @@ func (l *Ledger) ScanVersions(_ context.Context, file gateway.File, afterEpoch u
 	})
 }
 
-// ScanVersions implements gateway.Catalog.
-func (c *Client) ScanVersions(ctx context.Context, file gateway.File, afterEpoch uint64, visit func(gateway.File)) error {
+// ScanVersions implements lookup.Catalog.
+func (c *Client) ScanVersions(ctx context.Context, file lookup.File, afterEpoch uint64, visit func(lookup.File)) error {
 	for version, err := range c.client.ListVersionsUpTo(ctx, convertFile(file), afterEpoch) {
 		if err != nil {
 			return err

@@ -36,6 +36,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/dashboard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/objects"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
@@ -282,20 +285,20 @@ func (n *node) buildGateway(s *Services) (err error) {
 		UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
 	})
 	s.gateway, err = gateway.New(gateway.Config{
-		Catalog: s.catalog, Locator: s.locator,
-		Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(), PublicURL: n.config.Public.URL,
-		Cache: cache.Config{
-			Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
-			GetSpareBytes: s.Holdings.SpareBytes, HasSpareInodes: s.Holdings.HasSpareInodes,
+		Config: verified.Config{
+			Catalog: s.catalog, Locator: s.locator, Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(),
+			Cache: cache.Config{
+				Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
+				GetSpareBytes: s.Holdings.SpareBytes, HasSpareInodes: s.Holdings.HasSpareInodes,
+			},
+			Inbound: s.inbound, Deliveries: s.Auditor.Deliveries(), Logger: n.logger, Metrics: s.metrics,
 		},
-		Inbound:  s.inbound,
-		Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, Logger: n.logger, Metrics: s.metrics,
-		Deliveries: s.Auditor.Deliveries(), TrustedProxies: trustedProxies, RedirectAtCap: n.config.Public.RedirectAtCap,
-		IsClaimant: func(server signing.PublicKey, id content.ID) bool {
+		PublicURL: n.config.Public.URL, Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, TrustedProxies: trustedProxies,
+		Redirects: plain.Redirects{RedirectAtCap: n.config.Public.RedirectAtCap, IsClaimant: func(server signing.PublicKey, id content.ID) bool {
 			status := s.Auditor.Snapshot().Find(server)
 			return status != nil && status.Claimed.Covers(id, 0, s.policy.ShardBits)
-		},
-		Tokens: &gateway.Tokens{
+		}},
+		Tokens: &objects.Tokens{
 			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: s.catalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
 		},
@@ -304,7 +307,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	if err != nil {
 		return err
 	}
-	s.Holdings.SetCache(s.gateway.Cache())
+	s.Holdings.SetCache(s.gateway.Reader.Cache())
 	preferOwnRegion(s.downloader, s.Ledger.Current().Members, n.key.Public())
 	return nil
 }
@@ -330,7 +333,7 @@ func findLinkMbit(members *membership.Membership, server signing.PublicKey) int 
 func (s *Services) applyBlockLists(settings *config.Config) {
 	s.transport.SetBlocked(settings.Peer.BlockedServers)
 	blocked, _ := blocklist.Parse(settings.Public.Blocked) // config.Load has validated it.
-	s.gateway.SetBlocked(blocked)
+	s.gateway.Reader.SetBlocked(blocked)
 	s.Auditor.SetBlocked(blocked)
 	s.Repairer.SetBlocked(blocked)
 }

@@ -1,0 +1,71 @@
+package httpserver
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// Admit returns a StatusError unless the link and the monthly cap have room for response.
+func (r *Request) Admit(response bandwidth.Response) (err error) {
+	if r.IsHead {
+		return nil
+	}
+	response.MaxWait = download.ParseMaxWait(r.RawQuery)
+	r.paced.flow, r.paced.predictedWait, err = r.paced.limiter.Admit(response)
+	refusal, isRefused := errors.AsType[*bandwidth.RefusalError](err)
+	if !isRefused {
+		return err
+	}
+	r.paced.isRefused = true
+	status := http.StatusServiceUnavailable
+	if errors.Is(err, bandwidth.ErrMonthlyCap) {
+		status = http.StatusTooManyRequests
+	}
+	return &StatusError{Status: status, Message: err.Error(), RetryAfter: refusal.RetryAfter}
+}
+
+// admitMetadata refuses a response of unknown size only if even the smallest one would wait too long.
+func (r *Request) admitMetadata() error { return r.Admit(bandwidth.Response{Class: pacing.Plain}) }
+
+// TryReadmit replaces the admission of r by one for response. It changes nothing if it reports false.
+func (r *Request) TryReadmit(response bandwidth.Response) bool {
+	flow, predictedWait, err := r.paced.limiter.Admit(response)
+	if err != nil {
+		return false
+	}
+	if r.paced.flow != nil {
+		r.paced.flow.Cancel()
+	}
+	r.paced.flow, r.paced.predictedWait = flow, predictedWait
+	return true
+}
+
+// admittedRouteClasses holds the POST routes that a busy link never refuses, with the class of their responses.
+var admittedRouteClasses = map[string]pacing.Class{
+	protocol.UploadRoute: pacing.Reserved, protocol.ChangesRoute: pacing.Reserved, challenge.Route: pacing.Verifying,
+}
+
+// IsAlwaysAdmitted reports whether a POST of path is never refused for lack of bandwidth.
+func IsAlwaysAdmitted(path string) bool {
+	_, ok := admittedRouteClasses[path]
+	return ok
+}
+
+// admittedResponseWriter paces the body of an [http.Handler] without an admission.
+type admittedResponseWriter struct {
+	http.ResponseWriter
+	paced pacedExchange
+}
+
+func (w *admittedResponseWriter) WriteHeader(status int) { w.paced.WriteHeader(status, -1) }
+
+func (w *admittedResponseWriter) Write(data []byte) (int, error) { return w.paced.Write(data) }
+
+// Unwrap is for [http.ResponseController].
+func (w *admittedResponseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

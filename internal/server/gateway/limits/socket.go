@@ -1,0 +1,177 @@
+package limits
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+)
+
+const (
+	// ipv6ClientBits is the length of the prefix that one IPv6 client controls.
+	ipv6ClientBits = 64
+	// ProgressBytes is the unit in which a charged response reports its progress.
+	ProgressBytes = 64 << 10
+)
+
+// ErrResponseMemoryFull means that a large response has to be refused, or made smaller.
+var ErrResponseMemoryFull = errors.New("busy: other large responses are in progress")
+
+// Socket is an accepted connection, below TLS. It reports its writes to the limiter, and
+// its memory to the connection table.
+type Socket struct {
+	net.Conn
+	// tcp is nil if the connection has no sendfile.
+	tcp   *tcpsocket.Socket
+	paced *bandwidth.Socket
+	table *Table
+	// client is the remote IPv4 address or IPv6 network.
+	client        netip.Prefix
+	RemoteAddress netip.AddrPort
+
+	// idleOrder is 0 during a request. Otherwise it is lower for a longer idle connection.
+	idleOrder atomic.Int64
+	// requestBytes counts the bytes received since the connection was last idle.
+	requestBytes atomic.Int64
+	// isStreaming is set during a request whose handler does not keep the body in memory.
+	isStreaming atomic.Bool
+	// responseBytes is the memory of the current response, or 0 if that is small.
+	responseBytes atomic.Int64
+	// MayUseReserve is set if the current request is under /v1/.
+	MayUseReserve atomic.Bool
+	isClosed      atomic.Bool
+	// requestCount counts the requests that have begun, and progressUnixNano is the time of the last transfer.
+	requestCount, progressUnixNano atomic.Int64
+}
+
+func (t *Table) newSocket(connection net.Conn, limiter *bandwidth.Limiter) *Socket {
+	tcp := tcpsocket.New(connection)
+	s := &Socket{Conn: connection, tcp: tcp, paced: limiter.NewSocket(tcp), table: t}
+	if remote, ok := connection.RemoteAddr().(*net.TCPAddr); ok {
+		s.RemoteAddress = remote.AddrPort()
+		address := s.RemoteAddress.Addr().Unmap()
+		s.client = netip.PrefixFrom(address, min(address.BitLen(), ipv6ClientBits)).Masked()
+		if tcp != nil && address.IsLoopback() {
+			// A local proxy or reader shares no link with anyone, and BBR's pacing timers would
+			// double the CPU cost of large responses. After a failure, the system's default stays.
+			_ = tcp.SetCongestionControl("reno")
+		}
+	}
+	s.MarkIdle()
+	return s
+}
+
+// MarkBusy records the start of a request.
+func (s *Socket) MarkBusy() {
+	s.requestCount.Add(1)
+	s.idleOrder.Store(0)
+}
+
+// MarkIdle records the end of a request, and releases its memory.
+func (s *Socket) MarkIdle() {
+	s.idleOrder.Store(s.table.idleCounter.Add(1))
+	s.isStreaming.Store(false)
+	s.releaseRequest()
+	_ = s.ChargeResponse(0) // Only a positive charge matters on a closed connection.
+}
+
+func (s *Socket) releaseRequest() {
+	if s.requestBytes.Swap(0) > smallRequestBytes {
+		s.table.requests.setCharge(s, 0)
+	}
+}
+
+// MarkStreaming exempts the rest of the current request from the bound on open requests.
+func (s *Socket) MarkStreaming() {
+	s.isStreaming.Store(true)
+	s.releaseRequest()
+}
+
+// ChargeResponse records that the current response holds byteCount of memory until it is sent. It
+// fails if that memory is exhausted, or the connection is closed. s is nil for an unowned connection.
+func (s *Socket) ChargeResponse(byteCount int) error {
+	if s == nil {
+		return nil
+	}
+	if byteCount <= SmallResponseBytes {
+		byteCount = 0
+	}
+	if s.responseBytes.Swap(int64(byteCount)) != int64(byteCount) && !s.table.responses.setCharge(s, int64(byteCount)) {
+		s.responseBytes.Store(0)
+		return ErrResponseMemoryFull
+	}
+	if s.isClosed.Load() {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+func (s *Socket) Read(data []byte) (int, error) {
+	count, err := s.Conn.Read(data)
+	_ = s.recordTransfer(err) // It returns err.
+	if !s.isStreaming.Load() {
+		if byteCount := s.requestBytes.Add(int64(count)); byteCount > smallRequestBytes {
+			s.table.requests.setCharge(s, byteCount)
+		}
+	}
+	return count, err
+}
+
+func (s *Socket) Write(data []byte) (writtenBytes int, _ error) {
+	for {
+		part, chargedBytes := data[writtenBytes:], s.responseBytes.Load()
+		if chargedBytes > 0 {
+			part = part[:min(len(part), ProgressBytes)]
+			s.table.responses.setCharge(s, chargedBytes)
+		}
+		s.paced.PrepareWrite()
+		count, err := s.Conn.Write(part)
+		writtenBytes += count
+		if s.recordTransfer(err) != nil || writtenBytes == len(data) {
+			return writtenBytes, err
+		}
+	}
+}
+
+// recordTransfer returns err, which is the result of a read or a write.
+func (s *Socket) recordTransfer(err error) error {
+	if err == nil {
+		s.progressUnixNano.Store(time.Now().UnixNano())
+	}
+	return err
+}
+
+// CanSendFile reports whether SendFile may be called.
+func (s *Socket) CanSendFile() bool { return s.tcp != nil }
+
+// SendFile sends prefix and then a part of file, without a copy.
+func (s *Socket) SendFile(prefix []byte, file *os.File, offset, length int64) error {
+	s.paced.PrepareWrite()
+	return s.recordTransfer(s.tcp.SendFile(prefix, file, offset, length))
+}
+
+// CloseWrite shuts down the sending side.
+func (s *Socket) CloseWrite() error { return ShutDownWrites(s.Conn) }
+
+// Close may be called repeatedly, from any goroutine.
+func (s *Socket) Close() error {
+	s.isClosed.Store(true)
+	s.table.remove(s)
+	s.table.requests.setCharge(s, 0)
+	s.table.responses.setCharge(s, 0)
+	s.paced.PrepareClose()
+	return s.Conn.Close()
+}
+
+// ShutDownWrites ends the sending side of connection, if it can do that.
+func ShutDownWrites(connection net.Conn) error {
+	if closer, ok := connection.(interface{ CloseWrite() error }); ok {
+		return closer.CloseWrite()
+	}
+	return nil
+}

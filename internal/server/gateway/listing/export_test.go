@@ -1,0 +1,5 @@
+package listing
+
+const (
+	MaxBufferedListing = maxBufferedListing
+)

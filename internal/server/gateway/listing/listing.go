@@ -1,0 +1,227 @@
+// Package listing chooses the epoch of a listing, and sends a directory as an HTML page.
+package listing
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"html"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
+)
+
+// maxBufferedListing is the size above which a listing is rendered a second time
+// instead of being kept in memory.
+const maxBufferedListing = 512 << 10
+
+// streamedListingBytes is about what the second rendering holds: one batch of entries and a write buffer.
+const streamedListingBytes = 512 << 10
+
+// Handler lists directories. It is safe for concurrent use.
+type Handler struct {
+	catalog      lookup.Catalog
+	smallBatches smallBatchCatalog
+}
+
+// New returns a Handler.
+func New(catalog lookup.Catalog) *Handler {
+	return &Handler{catalog, smallBatchCatalog{catalog, semaphore.NewWeighted(maxBatchReadCount)}}
+}
+
+// RunInEpoch calls list with epoch, or with the newest one for LatestEpoch. It reports ErrNotFound for
+// the newest epoch, or an unknown one, only if the catalog is fresh. Any listing shows later retirements, so it is otherwise marked.
+func (h *Handler) RunInEpoch(r *plain.Request, epoch uint64, list func(epoch uint64, isConfirmed bool) error) error {
+	if _, isReplica := h.catalog.(lookup.Replica); epoch != lookup.LatestEpoch && !isReplica {
+		return list(epoch, true) // Such a Catalog looks for an unknown epoch itself.
+	}
+	knownEpoch, isConfirmed, err := h.catalog.ConfirmEpoch(r.Context)
+	if err == nil && epoch != lookup.LatestEpoch && epoch > knownEpoch {
+		knownEpoch, err = h.catalog.RefreshEpoch(r.Context) // Its command may not have waited.
+	}
+	if err != nil {
+		return err
+	}
+	r.AddConfirmation(isConfirmed)
+	switch {
+	case epoch == lookup.LatestEpoch:
+		err = list(knownEpoch, isConfirmed)
+	case epoch <= knownEpoch:
+		return list(epoch, true)
+	default:
+		err = fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, lookup.ErrNotFound, knownEpoch)
+	}
+	if !isConfirmed {
+		return lookup.ConvertUnconfirmedNotFound(err, epoch, knownEpoch)
+	}
+	return err
+}
+
+// ServePage sends the HTML listing of directory, which the client has named rawPath.
+func (h *Handler) ServePage(r *plain.Request, directory, rawPath string, epoch uint64) error {
+	page := listingPage{directory: directory, linkPrefixes: listLinkPrefixes(r, rawPath)}
+	return h.RunInEpoch(r, epoch, func(epoch uint64, isConfirmed bool) error {
+		page.epoch = epoch
+		return h.sendListing(r, page, isConfirmed)
+	})
+}
+
+// sendListing sends a directory as one page, which rclone, wget and fsspec need.
+// The page is measured first: rclone sync deletes the files that a truncated
+// listing lacks, and only Content-Length reveals truncation through every proxy.
+func (h *Handler) sendListing(r *plain.Request, page listingPage, isConfirmed bool) error {
+	page.catalog, page.bufferBytes = h.catalog, 32<<10
+	page.linkSuffix = r.FormatEpochQuery()
+	measured := measuringBuffer{socket: r.Socket}
+	entryCount, err := page.render(r.Context, &measured)
+	isBuffered := err == nil && measured.length <= maxBufferedListing
+	if errors.Is(err, limits.ErrResponseMemoryFull) {
+		page.catalog, page.bufferBytes, measured = h.smallBatches, smallBatchBytes, measuringBuffer{countsOnly: true}
+		entryCount, err = page.render(r.Context, &measured)
+	}
+	if err != nil {
+		return err
+	}
+	if entryCount == 0 && (page.directory != "" || !isConfirmed) {
+		return fmt.Errorf("directory=%q: %w in epoch=%d", page.directory, lookup.ErrNotFound, page.epoch)
+	}
+	if r.AnswerPreconditions() {
+		return nil
+	}
+	body := &httpserver.DeferredBody{Request: r.Request, WriteHeader: func() {
+		r.AddContentType("text/html; charset=utf-8")
+		r.AddHeader("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+		plain.AddCacheControl(r, false)
+		r.WriteHeader(http.StatusOK, measured.length)
+	}}
+	switch {
+	case r.IsHead:
+		body.Begin()
+	case isBuffered:
+		_, err = body.Write(measured.prefix.Bytes())
+	default:
+		_, err = page.render(r.Context, body)
+	}
+	return body.Finish(err)
+}
+
+// measuringBuffer counts bytes and keeps them while they are at most maxBufferedListing, unless countsOnly is set.
+type measuringBuffer struct {
+	socket     *limits.Socket
+	length     int64
+	prefix     bytes.Buffer
+	countsOnly bool
+}
+
+func (b *measuringBuffer) Write(data []byte) (int, error) {
+	b.length += int64(len(data))
+	if b.countsOnly {
+		return len(data), nil
+	}
+	if b.length > maxBufferedListing {
+		b.prefix = bytes.Buffer{}
+		return len(data), b.socket.ChargeResponse(streamedListingBytes)
+	}
+	b.prefix.Write(data)
+	return len(data), b.socket.ChargeResponse(b.prefix.Cap())
+}
+
+// listingPage is a directory in one epoch, so it has the same length every time.
+type listingPage struct {
+	catalog     lookup.Catalog
+	bufferBytes int
+	directory   string
+	epoch       uint64
+	// linkPrefixes is not empty. Each entry has a link for each, of which the first is visible.
+	linkPrefixes []string
+	linkSuffix   string
+}
+
+// maxLinkPrefixCount bounds the links of one entry.
+const maxLinkPrefixCount = 8
+
+// listLinkPrefixes returns the prefix for rawPath. A proxy may have removed rclone's "." segment, so
+// rclone also gets the prefix for each position of it, and ignores all but one.
+func listLinkPrefixes(r *plain.Request, rawPath string) []string {
+	prefixes := []string{formatLinkPrefix(rawPath)}
+	if prefixes[0] != "" || !r.IsRclone {
+		return prefixes
+	}
+	for segment := range strings.SplitAfterSeq(rawPath, "/") {
+		if strings.Contains(segment, ":") && len(prefixes) < maxLinkPrefixCount {
+			prefixes = append(prefixes, formatLinkPrefix("./"+rawPath))
+		}
+		rawPath = rawPath[len(segment):]
+	}
+	return prefixes
+}
+
+// formatLinkPrefix returns "" unless rawPath, which ends in a slash, has a "." segment. rclone requests
+// the directory "a:b" as "./a:b/", and ignores every link that does not resolve to a path with that
+// prefix. An escaped dot survives its resolution.
+func formatLinkPrefix(rawPath string) string {
+	_, below, _ := strings.Cut("/"+rawPath, "/./")
+	if below == "" {
+		return ""
+	}
+	prefix := strings.Repeat("../", strings.Count(below, "/")) + "%2E/"
+	return prefix + httpwire.EscapePath(below)
+}
+
+// GDAL reads a page as a listing if the text after the first ": " of its title is part of the URL. Unlike
+// the whole path, "files" is that behind any proxy and with any escaping.
+const listingHeader = `<!DOCTYPE html>
+<html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width"><title>%[3]s in epoch %[2]d: files</title>
+<style>:root{color-scheme:light dark}body{font-family:system-ui,sans-serif;margin:2em}td,th{padding:.1em 2em .1em 0;text-align:left}:is(td,th):nth-child(2){text-align:right}</style></head>
+<body><h1>Index of %[1]s</h1><p>Epoch %[2]d</p>
+<table><tr><th>Name</th><th>Bytes</th><th>Modified (UTC)</th></tr>
+`
+
+// render writes bare, percent-encoded, relative links and no others: fsspec
+// keeps a "./" in a name, and wget saves a query link as a file.
+func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount int, err error) {
+	writer := bufio.NewWriterSize(output, p.bufferBytes)
+	heading := html.EscapeString(strings.TrimSuffix("/"+p.directory, "/") + "/")
+	fmt.Fprintf(writer, listingHeader, heading, p.epoch, strings.ReplaceAll(heading, ":", "&#58;"))
+	if p.directory != "" {
+		fmt.Fprintf(writer, "<tr><td><a href=\"../%s\">../</a></td></tr>\n", p.linkSuffix)
+	}
+	err = p.catalog.List(ctx, lookup.ListQuery{Directory: p.directory, Epoch: p.epoch}, func(entry lookup.ListEntry) (err error) {
+		entryCount++
+		link, name := httpwire.EscapeSegment(entry.Name), html.EscapeString(entry.Name)
+		if entry.IsDirectory {
+			link += "/"
+		}
+		for _, prefix := range p.linkPrefixes[1:] {
+			fmt.Fprintf(writer, "<tr hidden><td><a href=\"%s%s%s\"></a></td></tr>\n", prefix, link, p.linkSuffix)
+		}
+		link = p.linkPrefixes[0] + link
+		if entry.IsDirectory {
+			_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s/</a></td></tr>\n", link, p.linkSuffix, name)
+			return err
+		}
+		modified := time.Unix(entry.File.ModifiedUnix, 0).UTC().Format(time.DateTime)
+		if entry.File.IsRetired { // The length stays, since a file may be retired between two renderings.
+			modified = fmt.Sprintf("%-*s", len(modified), "retired")
+		}
+		_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s</a></td><td>%d</td><td>%s</td></tr>\n",
+			link, p.linkSuffix, name, entry.File.Object.Size, modified)
+		return err
+	})
+	if err != nil {
+		return entryCount, err
+	}
+	fmt.Fprint(writer, "</table></body></html>\n")
+	return entryCount, writer.Flush()
+}

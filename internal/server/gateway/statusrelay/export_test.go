@@ -1,0 +1,3 @@
+package statusrelay
+
+var WriteError = writeRelayError

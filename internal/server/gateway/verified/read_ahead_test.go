@@ -1,0 +1,80 @@
+package verified_test
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
+)
+
+// distantHolders is a HolderReader that returns zeros after one round trip.
+type distantHolders struct {
+	lookup.Catalog
+	roundTrip    time.Duration
+	fetchedBytes atomic.Int64
+}
+
+var zeroBlock [64 << 10]byte
+
+func (h *distantHolders) ReadRange(_ context.Context, _ lookup.File, _, length int64, output io.Writer) (written int64, err error) {
+	h.fetchedBytes.Add(length)
+	time.Sleep(h.roundTrip)
+	for written < length && err == nil {
+		var count int
+		count, err = output.Write(zeroBlock[:min(length-written, int64(len(zeroBlock)))])
+		written += int64(count)
+	}
+	return written, err
+}
+
+// simulatePlainReads runs readerCount reads of distinct files in simulated time.
+func simulatePlainReads(t *testing.T, cacheBytes int64, readerCount int, size, bytesPerSecond int64) (duration time.Duration, fetchedBytes int64) {
+	synctest.Test(t, func(t *testing.T) {
+		holders := &distantHolders{roundTrip: 200 * time.Millisecond}
+		reader, err := verified.New(verified.Config{Catalog: holders, Cache: cache.Config{Directory: t.TempDir(), CapacityBytes: cacheBytes}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reader.Cache().Close()
+		client := callbackWriter(func(length int) { time.Sleep(time.Duration(length) * time.Second / time.Duration(bytesPerSecond)) })
+		startedAt := time.Now()
+		var readers sync.WaitGroup
+		for index := range readerCount {
+			file := lookup.File{Object: content.Object{ID: content.ID{byte(index), byte(index >> 8)}, Size: size}}
+			readers.Go(func() {
+				if err := reader.CopyRange(t.Context(), file, content.Span{Length: size}, client); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		readers.Wait()
+		duration = time.Since(startedAt)
+		fetchedBytes = holders.fetchedBytes.Load()
+	})
+	t.Logf("duration=%v fetchedBytes=%d sentBytes=%d", duration, fetchedBytes, int64(readerCount)*size)
+	return duration, fetchedBytes
+}
+
+func TestFastPlainReaderWaitsForTwoRoundTrips(t *testing.T) {
+	const size = 24 << 20
+	duration, fetchedBytes := simulatePlainReads(t, 256<<20, 1, size, 5*size)
+	if expected := 600 * time.Millisecond; duration > expected || fetchedBytes != size {
+		t.Errorf("duration=%v fetchedBytes=%d, expected at most %v and %d", duration, fetchedBytes, expected, size)
+	}
+}
+
+func TestSlowPlainReadersWasteLittleFetching(t *testing.T) {
+	const readerCount, size, bytesPerSecond = 300, 8 << 20, 100_000
+	_, fetchedBytes := simulatePlainReads(t, 16<<20, readerCount, size, bytesPerSecond)
+	if expected := int64(readerCount * size * 102 / 100); fetchedBytes > expected {
+		t.Errorf("fetchedBytes=%d, expected at most %d", fetchedBytes, expected)
+	}
+}
