@@ -10,37 +10,41 @@ import (
 //
 //nolint:revive // The comments are at the definitions.
 type (
-	AuditOutcome    = model.AuditOutcome
-	AuditOptions    = model.AuditOptions
-	AuditResult     = model.AuditResult
-	Options         = model.Options
-	Difference      = model.Difference
-	Epoch           = model.Epoch
-	RetiredError    = model.RetiredError
-	Child           = model.Child
-	ListOptions     = model.ListOptions
-	MergeOptions    = model.MergeOptions
-	MergeResult     = model.MergeResult
-	UndecidedChange = model.UndecidedChange
-	MergeConflict   = model.MergeConflict
-	Mirror          = model.Mirror
-	SourceFile      = model.SourceFile
-	Action          = model.Action
-	PublishedFile   = model.PublishedFile
-	PublishOptions  = model.PublishOptions
-	PublishResult   = model.PublishResult
-	ExtraPathsError = model.ExtraPathsError
-	UnansweredError = model.UnansweredError
-	RetireOptions   = model.RetireOptions
-	Stage           = model.Stage
-	ReadOptions     = model.ReadOptions
-	ReadResult      = model.ReadResult
-	Range           = model.Range
-	File            = model.File
-	Signer          = model.Signer
-	Tag             = model.Tag
-	VersionState    = model.VersionState
-	Version         = model.Version
+	AuditOutcome     = model.AuditOutcome
+	AuditOptions     = model.AuditOptions
+	AuditResult      = model.AuditResult
+	Options          = model.Options
+	Difference       = model.Difference
+	Epoch            = model.Epoch
+	RetiredError     = model.RetiredError
+	Child            = model.Child
+	ListOptions      = model.ListOptions
+	MergeOptions     = model.MergeOptions
+	MergeResult      = model.MergeResult
+	UndecidedChange  = model.UndecidedChange
+	MergeConflict    = model.MergeConflict
+	Mirror           = model.Mirror
+	SourceFile       = model.SourceFile
+	Action           = model.Action
+	PublishedFile    = model.PublishedFile
+	PublishOptions   = model.PublishOptions
+	PublishResult    = model.PublishResult
+	ExtraPathsError  = model.ExtraPathsError
+	UnansweredError  = model.UnansweredError
+	RetireOptions    = model.RetireOptions
+	Stage            = model.Stage
+	ReadOptions      = model.ReadOptions
+	ReadResult       = model.ReadResult
+	Range            = model.Range
+	File             = model.File
+	Signer           = model.Signer
+	Tag              = model.Tag
+	VersionState     = model.VersionState
+	Version          = model.Version
+	FileRequest      = model.FileRequest
+	ReadFilesOptions = model.ReadFilesOptions
+	SnapshotOptions  = model.SnapshotOptions
+	Selection        = model.Selection
 )
 
 // Errors that callers branch on. Test for them with [errors.Is].

@@ -5,7 +5,6 @@ package listing
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 
@@ -15,105 +14,66 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
-// listBatchCount is the number of children that one query asks for.
-const listBatchCount = 2048
-
 // List implements client.Client.List.
 func List(ctx context.Context, c *session.Client, directory string, options model.ListOptions) iter.Seq2[model.Child, error] {
 	return NewSequence(func(yield func(model.Child) bool) error {
-		if options.Recursive {
-			return walkDirectory(ctx, c, directory, options, yield)
-		}
 		directory, err := ParseDirectory(directory)
 		if err != nil {
 			return err
 		}
-		query := protocol.Query{List: &protocol.List{Directory: directory, After: options.After, Limit: listBatchCount}}
 		selected, err := c.SelectEpoch(ctx, options.Epoch)
 		if err != nil {
 			return err
 		}
-		query.AsOf = selected.Number
-		for part, isComplete := (*session.View)(nil), query.AsOf == 0; !isComplete; {
-			part, err = c.ContinueWalk(ctx, query, part)
-			if err != nil {
-				return fmt.Errorf("list %q: %w", directory, err)
-			}
-			children, err := query.RunList(part.Tree())
-			if err != nil && !errors.Is(err, manifest.ErrMissingPage) {
-				return err
-			}
-			isComplete = err == nil && len(children) < listBatchCount
-			if interrupted, ok := errors.AsType[*manifest.InterruptedScanError](err); ok && len(children) == 0 {
-				children, err = findNextChild(ctx, c, directory, interrupted.After, query.AsOf)
-				if err != nil {
-					return err
-				}
-				isComplete = len(children) == 0
-			}
-			for _, child := range children {
-				item := model.Child{Name: child.Name}
-				if !child.IsDirectory() {
-					item.File = NewFile(child.Entry)
-				}
-				if !yield(item) {
-					return nil
-				}
-			}
-			if len(children) > 0 {
-				// A new value, since a cancelled call may still read the old one.
-				query.List, part = &protocol.List{Directory: directory, After: children[len(children)-1].Name, Limit: listBatchCount}, nil
-			}
-		}
-		if query.List.After == "" {
-			return CheckEmptyDirectory(directory, selected)
-		}
-		return nil
+		return ScanDirectory(ctx, c, selected, Directory{Path: directory, After: options.After, IsShallow: !options.Recursive}, yield)
 	})
-}
-
-// findNextChild returns the child of directory, if any, with the first entry of epoch after the given key. A listing
-// can resume only after a child, so it cannot pass a long run of entries that were not live in epoch.
-func findNextChild(ctx context.Context, c *session.Client, directory string, after manifest.Key, epoch uint64) (children []manifest.Child, err error) {
-	scan := &protocol.Scan{Prefix: manifest.FormatPrefix(directory), AfterPath: after.Path, AfterAddedEpoch: after.AddedEpoch}
-	err = ScanManifest(ctx, c, protocol.Query{Scan: scan, AsOf: epoch}, func(entry manifest.Entry) bool {
-		children = append(children, manifest.NewChild(scan.Prefix, entry))
-		return false
-	})
-	return children, err
 }
 
 // Walk implements client.Client.Walk.
 func Walk(ctx context.Context, c *session.Client, directory string, epoch uint64) iter.Seq2[model.File, error] {
-	return NewSequence(func(yield func(model.File) bool) error {
-		return walkDirectory(ctx, c, directory, model.ListOptions{Epoch: epoch}, func(child model.Child) bool { return yield(child.File) })
-	})
+	return func(yield func(model.File, error) bool) {
+		List(ctx, c, directory, model.ListOptions{Epoch: epoch, Recursive: true})(func(child model.Child, err error) bool { return yield(child.File, err) })
+	}
 }
 
-func walkDirectory(ctx context.Context, c *session.Client, directory string, options model.ListOptions, yield func(model.Child) bool) error {
-	directory, err := ParseDirectory(directory)
-	if err != nil {
-		return err
+// Directory selects children of a directory.
+type Directory struct {
+	// Path is a result of [ParseDirectory].
+	Path string
+	// After, if set, is the name after which the children begin.
+	After string
+	// Ranges and IsShallow are those of [manifest.Selection].
+	Ranges    []manifest.PathRange
+	IsShallow bool
+}
+
+// ScanDirectory calls visit, until it returns false, with the children that directory had in epoch, which c has verified.
+// It returns the result of [CheckEmptyDirectory] if the whole directory is selected and has none.
+func ScanDirectory(ctx context.Context, c *session.Client, epoch model.Epoch, directory Directory, visit func(model.Child) bool) (err error) {
+	prefix, lastName := manifest.FormatPrefix(directory.Path), directory.After
+	scan := protocol.Scan{Prefix: prefix, Ranges: directory.Ranges, IsShallow: directory.IsShallow, IsShort: !directory.IsShallow}
+	if after := manifest.FindKeyAfterChild(prefix, lastName); directory.IsShallow && lastName != "" {
+		scan.AfterPath, scan.AfterAddedEpoch = after.Path, after.AddedEpoch
+	} else if lastName != "" {
+		scan.AfterPath, scan.AfterAddedEpoch = prefix+lastName, manifest.NewestEpoch
 	}
-	prefix := manifest.FormatPrefix(directory)
-	query := protocol.Query{Scan: &protocol.Scan{Prefix: prefix}}
-	if options.After != "" {
-		query.Scan.AfterPath, query.Scan.AfterAddedEpoch = prefix+options.After, manifest.NewestEpoch
-	}
-	selected, err := c.SelectEpoch(ctx, options.Epoch)
-	if err != nil {
-		return err
-	}
-	query.AsOf = selected.Number
-	isEmpty := options.After == ""
-	if query.AsOf > 0 {
-		err = ScanManifest(ctx, c, query, func(entry manifest.Entry) bool {
-			isEmpty = false
-			return yield(model.Child{Name: entry.Path[len(prefix):], File: NewFile(entry)})
+	if epoch.Number > 0 {
+		err = ScanManifest(ctx, c, protocol.Query{Scan: &scan, AsOf: epoch.Number}, func(entry manifest.Entry) bool {
+			child := model.Child{Name: entry.Path[len(prefix):]}
+			if directory.IsShallow {
+				child.Name = manifest.NewChild(prefix, entry).Name
+			}
+			if child.Name == lastName {
+				return true // Each part of the scan that meets a subdirectory has an entry of it.
+			}
+			if lastName = child.Name; !child.IsDirectory() {
+				child.File = NewFile(entry)
+			}
+			return visit(child)
 		})
 	}
-	if err == nil && isEmpty {
-		return CheckEmptyDirectory(directory, selected)
+	if err == nil && lastName == "" && len(directory.Ranges) == 0 {
+		return CheckEmptyDirectory(directory.Path, epoch)
 	}
 	return err
 }
@@ -134,31 +94,6 @@ func HasRetiredFiles(ctx context.Context, c *session.Client, directory string, e
 		return !isFound
 	})
 	return isFound, err
-}
-
-// ScanManifest runs query.Scan to its end, or until visit returns false.
-func ScanManifest(ctx context.Context, c *session.Client, query protocol.Query, visit func(manifest.Entry) bool) error {
-	for part := (*session.View)(nil); ; {
-		var err error
-		part, err = c.ContinueWalk(ctx, query, part)
-		if err != nil {
-			return fmt.Errorf("scan %q: %w", query.Scan.Prefix, err)
-		}
-		next := *query.Scan
-		err = query.RunScan(part.Tree(), func(entry manifest.Entry) bool {
-			next.AfterPath, next.AfterAddedEpoch = entry.Path, entry.AddedEpoch
-			return visit(entry)
-		})
-		if !errors.Is(err, manifest.ErrMissingPage) {
-			return err
-		}
-		if interrupted, ok := errors.AsType[*manifest.InterruptedScanError](err); ok {
-			next.AfterPath, next.AfterAddedEpoch = interrupted.After.Path, interrupted.After.AddedEpoch
-		}
-		if next != *query.Scan {
-			query.Scan, part = &next, nil
-		}
-	}
 }
 
 // CheckEmptyDirectory returns the error of a directory without a file in epoch. Only the root of a confirmed epoch has none.

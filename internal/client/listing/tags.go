@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
@@ -81,4 +82,24 @@ func ListTags(ctx context.Context, c *session.Client, directory string) ([]model
 		tags = append(tags, tag)
 	}
 	return tags, nil
+}
+
+// FindTagEpoch returns the epoch of the tag name of directory, or of the nearest directory above it that has one.
+func FindTagEpoch(ctx context.Context, c *session.Client, directory, name string) (uint64, error) {
+	if err := (changeset.Tag{Directory: directory, Name: name, Epoch: 1}).Validate(); err != nil {
+		return 0, fmt.Errorf("%w: %w", model.ErrInvalidArgument, err)
+	}
+	newest, err := c.FindNewestEpoch(ctx)
+	for owner := directory; err == nil; owner = owner[:max(strings.LastIndexByte(owner, '/'), 0)] {
+		var row manifest.Row
+		switch row, err = FindRow(ctx, c, changeset.FormatTagPrefix(owner)+name); {
+		case err != nil:
+		case row.Epoch != 0:
+			tag, _, err := changeset.ParseTag(row)
+			return tag.Epoch, err
+		case owner == "" || newest.IsUnconfirmed: // A later epoch may have a nearer tag.
+			err = newest.ConvertMiss(fmt.Errorf("tag %q of directory %q: %w in epoch %d", name, directory, model.ErrNotFound, newest.Number))
+		}
+	}
+	return 0, err
 }

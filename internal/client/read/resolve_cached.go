@@ -26,6 +26,12 @@ func ResolveCached(ctx context.Context, c *session.Client, reference string, epo
 	return resolved.file, err
 }
 
+// ResolvePath is [ResolveCached] for a valid path, which may look like a hash.
+func ResolvePath(ctx context.Context, c *session.Client, path string, epoch uint64) (model.File, error) {
+	resolved, err := resolveWithCache(ctx, c, lookup{target: target{path: path}, epoch: epoch})
+	return resolved.file, err
+}
+
 // resolveWithCache returns the file of request from the cache if it can, and otherwise from a server. Reads that
 // lack the same page, or a certificate, share one query, so a backlog of reads sends no backlog of lookups.
 func resolveWithCache(ctx context.Context, c *session.Client, request lookup) (resolution, error) {

@@ -96,6 +96,7 @@ func New(file *trustfile.File, options model.Options) (*Client, error) {
 	c.Freshness.client, c.Freshness.onUnconfirmed, c.Freshness.isOneCommand = c, options.OnUnconfirmed, options.IsOneCommand
 	c.SearchesBeforeMark = options.SearchesBeforeMark
 	c.Lifetime, c.cancel = context.WithCancel(context.Background())
+	c.refresher.firstAttempt, c.refresher.endFirstAttempt = context.WithCancel(c.Lifetime)
 	return c, nil
 }
 
@@ -114,8 +115,8 @@ func (c *Client) Close() error {
 	return c.Epochs.save(distances)
 }
 
-// startBackground runs task in a goroutine that Close cancels and waits for.
-func (c *Client) startBackground(task func(context.Context)) {
+// StartBackground runs task in a goroutine that Close cancels and waits for.
+func (c *Client) StartBackground(task func(context.Context)) {
 	c.closeMutex.Lock()
 	defer c.closeMutex.Unlock()
 	if c.Lifetime.Err() == nil {

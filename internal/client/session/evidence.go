@@ -93,7 +93,7 @@ func (c *Client) HandleWrongBytes(mirror download.Mirror, object content.Object,
 	if !wrongBytesLimiter.Allow() {
 		return
 	}
-	c.startBackground(func(ctx context.Context) {
+	c.StartBackground(func(ctx context.Context) {
 		// A command that reads one file closes its client at once, and should still report the mirror.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), wrongBytesTimeout)
 		defer cancel()

@@ -54,7 +54,7 @@ func (k *freshnessKeeper) StartRead(startedAt time.Time) (mode renewal.Mode) {
 		isStarted, isRetry = state.StartRenewal(time.Now())
 	})
 	if isStarted {
-		k.client.startBackground(func(ctx context.Context) { k.renewCertificate(ctx, isRetry) })
+		k.client.StartBackground(func(ctx context.Context) { k.renewCertificate(ctx, isRetry) })
 	}
 	return mode
 }

@@ -72,6 +72,9 @@ func newHolderMap(reported []protocol.MirrorShards, shardCount int, previous *ho
 type refresher struct {
 	readCount atomic.Int64
 	dueAt     atomic.Pointer[time.Time]
+	// firstAttempt ends with the first query for a map.
+	firstAttempt    context.Context
+	endFirstAttempt context.CancelFunc
 }
 
 // ConvertMirror returns an error if the URL of mirror is malformed.
@@ -153,8 +156,15 @@ func (c *Client) ScheduleRefresh() {
 	interval := c.Genesis.Policy.EpochInterval / refreshesPerEpochInterval
 	nextDueAt := time.Now().Add(interval*3/4 + rand.N(interval/2))
 	if c.refresher.dueAt.CompareAndSwap(dueAt, &nextDueAt) {
-		c.startBackground(c.RefreshHolderMap)
+		c.StartBackground(c.RefreshHolderMap)
 	}
+}
+
+// RequestHolderMap is [Client.ScheduleRefresh] before many reads. The result is closed once the first map has arrived or failed.
+func (c *Client) RequestHolderMap() <-chan struct{} {
+	c.refresher.readCount.Add(holderMapReadCount)
+	c.ScheduleRefresh()
+	return c.refresher.firstAttempt.Done()
 }
 
 // RefreshHolderMap renews the holder map and the list of servers. After a failure the old ones remain;
@@ -171,6 +181,7 @@ func (c *Client) RefreshHolderMap(ctx context.Context) {
 		if result, err := c.AskPending(ctx, pending); err == nil {
 			c.storeHolderMap(result.Answer)
 		}
+		c.refresher.endFirstAttempt()
 	}
 	if holders := c.Holders.Load(); holders != nil {
 		c.Servers.setLearned(c.discovery.appendDiscovered(holders.mirrors), schedule.SelectCaches(holders.mirrors))

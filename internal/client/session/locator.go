@@ -159,7 +159,7 @@ func (l *locator) renewDirectory() (renewed <-chan struct{}, hasDirectory bool) 
 	}
 	renewed, finish := l.renewal.join()
 	if finish != nil {
-		l.client.startBackground(func(ctx context.Context) {
+		l.client.StartBackground(func(ctx context.Context) {
 			defer finish()
 			l.updateDirectory(ctx)
 		})

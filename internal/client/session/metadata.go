@@ -145,7 +145,7 @@ func (c *Client) LookupPaths(ctx context.Context, header certificate.Header, pat
 // ListVoterPrefixes implements client.Client.ListVoterPrefixes.
 func (c *Client) ListVoterPrefixes() (prefixes []netip.Prefix) {
 	fetched := make(chan *membership.Membership, 1)
-	c.startBackground(func(ctx context.Context) {
+	c.StartBackground(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, FurtherAnswerTimeout)
 		defer cancel()
 		members, _ := c.FetchCheckpointMembership(ctx) // The guard then reports its refusal.

@@ -1,5 +1,11 @@
 package manifest
 
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
 // PathRange holds the paths from Start up to, but without, End, in byte order. An empty End is no limit.
 type PathRange struct {
 	Start string `cbor:"1,keyasint,omitempty"`
@@ -10,11 +16,33 @@ type PathRange struct {
 func NewPathRange(first, last string) PathRange { return PathRange{first, last + "\x00"} }
 
 // NewDirectoryRange returns the range of the paths under directory, which is "" for the root.
-func NewDirectoryRange(directory string) PathRange {
-	if directory == "" {
-		return PathRange{}
+func NewDirectoryRange(directory string) PathRange { return NewPrefixRange(FormatPrefix(directory)) }
+
+// NewPrefixRange returns the range of the paths that start with prefix. If that is valid UTF-8, so is the range's end.
+func NewPrefixRange(prefix string) PathRange {
+	stem := strings.TrimRight(prefix, string(utf8.MaxRune))
+	if stem == "" {
+		return PathRange{Start: prefix}
 	}
-	return PathRange{directory + "/", directory + string('/'+1)}
+	last, size := utf8.DecodeLastRuneInString(stem)
+	for last++; !utf8.ValidRune(last); {
+		last++
+	}
+	return PathRange{prefix, stem[:len(stem)-size] + string(last)}
+}
+
+// MergeRanges returns the union of ranges as disjoint, ascending ones. It reuses their memory.
+func MergeRanges(ranges []PathRange) []PathRange {
+	slices.SortFunc(ranges, func(a, b PathRange) int { return strings.Compare(a.Start, b.Start) })
+	merged := ranges[:0]
+	for _, next := range ranges {
+		if last := len(merged) - 1; last < 0 || merged[last].IsBefore(next.Start) {
+			merged = append(merged, next)
+		} else if next.End == "" || merged[last].IsBefore(next.End) {
+			merged[last].End = next.End
+		}
+	}
+	return merged
 }
 
 // IsBefore reports whether every path of r sorts before path.
@@ -36,11 +64,7 @@ func (r PathRange) Intersect(others []PathRange) (parts []PathRange) {
 
 // FindChangedPath returns the first of paths that is not excluded and has a version that was added or ended after afterEpoch, or "".
 func (t Tree) FindChangedPath(paths PathRange, afterEpoch uint64, isExcluded func(path string) bool) (path string, err error) {
-	scan := t.newScanner("", Key{Path: paths.Start}, func(s Summary) bool { return s.LastEpoch > afterEpoch })
-	if paths.End != "" {
-		scan.end = Key{Path: paths.End}
-	}
-	err = scan.run(func(entry Entry) bool {
+	err = t.ScanSelection(Selection{Epoch: afterEpoch, ChangedOnly: true, Ranges: []PathRange{paths}}, func(entry Entry) bool {
 		if max(entry.AddedEpoch, entry.EndedEpoch()) > afterEpoch && !isExcluded(entry.Path) {
 			path = entry.Path
 		}

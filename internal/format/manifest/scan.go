@@ -1,6 +1,9 @@
 package manifest
 
-import "strings"
+import (
+	"errors"
+	"strings"
+)
 
 // afterAllPaths sorts after every byte of valid UTF-8, so prefix+afterAllPaths ends the range of prefix.
 const afterAllPaths = "\xff"
@@ -10,17 +13,20 @@ const afterAllPaths = "\xff"
 type scanner struct {
 	tree       Tree
 	after, end Key
-	matches    func(Summary) bool
-	visit      func(leaf *Page, index int) bool
-	// lastLeaf is the last leaf page whose entries have all been examined, if hasLeaf is set.
-	lastLeaf node
-	hasLeaf  bool
+	// ranges, if set, narrow the scan further. Each is dropped once the scan has passed it, except the last.
+	ranges  []PathRange
+	matches func(Summary) bool
+	visit   func(leaf *Page, index int) bool
+	// lastLeaf is the last leaf page whose entries have all been examined, or nil.
+	lastLeaf *Page
 }
 
 // InterruptedScanError is the error of a scan or a listing that had examined every entry up to After.
 type InterruptedScanError struct {
 	After Key
-	Err   error
+	// Remaining are the subtrees that it had found and not yet visited, in key order.
+	Remaining []Reference
+	Err       error
 }
 
 func (e *InterruptedScanError) Error() string { return e.Err.Error() }
@@ -48,18 +54,13 @@ func (s *scanner) runRecords(kind pageKind, visit func(leaf *Page, index int) bo
 		s.visit = visit
 		_, err = s.scanPage(root)
 	}
-	if err != nil && s.hasLeaf {
-		if last := s.lastLeaf.key(s.lastLeaf.count() - 1); last.Compare(s.after) > 0 {
-			return &InterruptedScanError{last, err}
-		}
-	}
 	return err
 }
 
 // scanPage reports whether the scan continues after current.
 func (s *scanner) scanPage(current node) (bool, error) {
 	for index := max(0, current.findFloor(s.after)); index < current.count(); index++ {
-		if current.compare(index, s.end) >= 0 || s.after.Compare(s.end) >= 0 {
+		if !s.advanceTo(current, index) {
 			return false, nil
 		}
 		if s.isSkipped(current, index) {
@@ -73,16 +74,55 @@ func (s *scanner) scanPage(current node) (bool, error) {
 		}
 		child, err := s.tree.loadChild(current, index)
 		if err != nil {
-			return false, err
+			return false, s.recordInterruption(err, current, index)
 		}
-		if more, err := s.scanPage(child); !more {
-			return false, err
+		if more, err := s.scanPage(child); err != nil {
+			return false, s.recordInterruption(err, current, index+1)
+		} else if !more {
+			return false, nil
 		}
 	}
 	if current.level == 0 {
-		s.lastLeaf, s.hasLeaf = current, true
+		s.lastLeaf = current.Page
 	}
 	return true, nil
+}
+
+// advanceTo drops the ranges that end before record index of current. It reports whether any key is left to visit.
+func (s *scanner) advanceTo(current node, index int) bool {
+	for len(s.ranges) > 0 {
+		if start := (Key{Path: s.ranges[0].Start}); s.after.Compare(start) < 0 {
+			s.after = start
+		}
+		end := Key{Path: s.ranges[0].End}
+		if end.Path == "" || (current.compare(index, end) < 0 && s.after.Compare(end) < 0) {
+			break
+		}
+		if len(s.ranges) == 1 {
+			return false
+		}
+		s.ranges = s.ranges[1:]
+	}
+	return current.compare(index, s.end) < 0 && s.after.Compare(s.end) < 0
+}
+
+// recordInterruption returns err as an [InterruptedScanError] with the children of parent from firstIndex.
+// The scan calls it for each ancestor of the page that it could not load, from the lowest.
+func (s *scanner) recordInterruption(err error, parent node, firstIndex int) error {
+	interrupted, ok := errors.AsType[*InterruptedScanError](err)
+	if !ok {
+		interrupted = &InterruptedScanError{After: s.after, Err: err}
+		if leaf := s.lastLeaf; leaf != nil && leaf.compare(leaf.count()-1, s.after) > 0 {
+			interrupted.After = leaf.key(leaf.count() - 1)
+		}
+	}
+	children := parent.Children()
+	for index := firstIndex; index < len(children) && s.advanceTo(parent, index); index++ {
+		if !s.isSkipped(parent, index) {
+			interrupted.Remaining = append(interrupted.Remaining, children[index])
+		}
+	}
+	return interrupted
 }
 
 // isSkipped reports whether record index of current provably holds nothing to visit.
@@ -108,18 +148,42 @@ func (t Tree) Scan(prefix string, after Key, visit func(Entry) bool) error {
 
 // ScanLive is [Tree.Scan] restricted to the entries that were live in epoch.
 func (t Tree) ScanLive(prefix string, after Key, epoch uint64, visit func(Entry) bool) error {
-	return t.newScanner(prefix, after, func(s Summary) bool { return s.mayBeLiveAt(epoch) }).runLive(epoch, visit)
-}
-
-// runLive skips the entries that were not live in epoch. A summary cannot exclude one that changed after it ended.
-func (s *scanner) runLive(epoch uint64, visit func(Entry) bool) error {
-	return s.run(func(entry Entry) bool { return !entry.IsLiveAt(epoch) || visit(entry) })
+	return t.ScanSelection(Selection{Prefix: prefix, After: after, Epoch: epoch}, visit)
 }
 
 // ScanChanged is [Tree.Scan] restricted to the entries that changed after afterEpoch.
 // It reads only the pages that lead to them.
 func (t Tree) ScanChanged(prefix string, after Key, afterEpoch uint64, visit func(Entry) bool) error {
-	return t.newScanner(prefix, after, func(s Summary) bool { return s.LastEpoch > afterEpoch }).run(visit)
+	return t.ScanSelection(Selection{Prefix: prefix, After: after, Epoch: afterEpoch, ChangedOnly: true}, visit)
+}
+
+// Selection holds the arguments of [Tree.ScanLive] or, with ChangedOnly, of [Tree.ScanChanged].
+type Selection struct {
+	Prefix      string
+	After       Key
+	Epoch       uint64
+	ChangedOnly bool
+	// Ranges, if not empty, are disjoint and ascending, and select only their paths.
+	Ranges []PathRange
+	// IsShallow selects only the first entry of each subdirectory of Prefix, which then costs one descent.
+	IsShallow bool
+}
+
+// ScanSelection is [Tree.Scan] restricted to selection. It reads no page twice.
+func (t Tree) ScanSelection(selection Selection, visit func(Entry) bool) error {
+	scan := t.newScanner(selection.Prefix, selection.After, func(s Summary) bool { return s.mayBeLiveAt(selection.Epoch) })
+	if scan.ranges = selection.Ranges; selection.ChangedOnly {
+		scan.matches = func(s Summary) bool { return s.LastEpoch > selection.Epoch }
+	}
+	return scan.run(func(entry Entry) bool {
+		if !selection.ChangedOnly && !entry.IsLiveAt(selection.Epoch) {
+			return true // A summary cannot exclude an entry that changed after it ended.
+		}
+		if selection.IsShallow && strings.Contains(entry.Path[len(selection.Prefix):], "/") {
+			scan.after = FindKeyAfterChild(selection.Prefix, NewChild(selection.Prefix, entry).Name)
+		}
+		return visit(entry)
+	})
 }
 
 // IsDirectory reports whether any file under path was live in epoch. The root, "", is always a directory.
@@ -160,26 +224,19 @@ func (t Tree) List(directory, after string, epoch uint64, limit int) ([]Child, e
 	if limit <= 0 {
 		return nil, nil
 	}
-	prefix := directory
-	if prefix != "" {
-		prefix += "/"
-	}
+	prefix := FormatPrefix(directory)
 	var children []Child
-	scan := t.newScanner(prefix, findKeyAfterChild(prefix, after), func(s Summary) bool { return s.mayBeLiveAt(epoch) })
-	err := scan.runLive(epoch, func(entry Entry) bool {
-		child := NewChild(prefix, entry)
-		if child.IsDirectory() {
-			scan.after = findKeyAfterChild(prefix, child.Name)
-		}
-		children = append(children, child)
+	err := t.ScanSelection(Selection{Prefix: prefix, After: FindKeyAfterChild(prefix, after), Epoch: epoch, IsShallow: true}, func(entry Entry) bool {
+		children = append(children, NewChild(prefix, entry))
 		return len(children) < limit
 	})
 	return children, err
 }
 
-func findKeyAfterChild(prefix, name string) Key {
-	if strings.HasSuffix(name, "/") {
-		return Key{Path: prefix + name + afterAllPaths}
+// FindKeyAfterChild returns the key after which a scan of the directory with prefix has passed its child name.
+func FindKeyAfterChild(prefix, name string) Key {
+	if subdirectory, ok := strings.CutSuffix(name, "/"); ok {
+		return Key{Path: prefix + subdirectory + string('/'+1)}
 	}
 	return Key{prefix + name, NewestEpoch}
 }

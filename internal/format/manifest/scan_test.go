@@ -3,9 +3,11 @@
 package manifest
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"pgregory.net/rapid"
 )
@@ -101,4 +103,43 @@ func TestQueriesSkipIrrelevantSubtrees(t *testing.T) {
 			t.Errorf("%s: pageCount=%d err=%v, expected at most 8 pages", name, len(recorder.Pages()), err)
 		}
 	}
+}
+
+func TestScanOfRangesMatchesModelAndResumesAfterAnyMissingPage(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		epochs, final := generateHistory(t)
+		tree, epoch := buildTree(t, final), rapid.Uint64Range(0, uint64(len(epochs))).Draw(t, "epoch")
+		prefixes := []string{rapid.SampledFrom([]string{"a", "a/", "b/c", "é", "\U0010FFFF", "\uD7FF"}).Draw(t, "prefix")}
+		for _, entry := range final {
+			if rapid.IntRange(0, 9).Draw(t, "selects") == 0 {
+				prefixes = append(prefixes, entry.Path)
+			}
+		}
+		var ranges []PathRange
+		for _, prefix := range prefixes {
+			ranges = append(ranges, NewPrefixRange(prefix))
+		}
+		expected := slices.DeleteFunc(slices.Clone(final), func(entry Entry) bool {
+			return !entry.IsLiveAt(epoch) || !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(entry.Path, prefix) })
+		})
+		var actual []Entry
+		selection, known := Selection{Epoch: epoch, Ranges: MergeRanges(ranges)}, PageSet{}
+		for {
+			err := Tree{tree.Root, known}.ScanSelection(selection, func(entry Entry) bool { actual = append(actual, entry); return true })
+			missing, isMissing := errors.AsType[*MissingPageError](err)
+			if !isMissing {
+				break
+			}
+			if interrupted, ok := errors.AsType[*InterruptedScanError](err); ok {
+				if selection.After = interrupted.After; !utf8.ValidString(selection.After.Path) || interrupted.Remaining[0].Hash != missing.Hash {
+					t.Fatalf("after=%q, first remaining page=%s, expected UTF-8 and %s", selection.After.Path, interrupted.Remaining[0].Hash, missing.Hash)
+				}
+			}
+			page, _ := tree.Source.Page(missing.Hash)
+			known.Add(page)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("visited %d entries, expected %d", len(actual), len(expected))
+		}
+	})
 }

@@ -43,6 +43,9 @@ const (
 	// AnswerPageBytes is the amount of pages after which a walk stops. The client continues it
 	// with another query.
 	AnswerPageBytes = 1 << 20
+	// ShortAnswerPageBytes takes its place for [Scan.IsShort]. A new TCP connection carries that in two round trips.
+	ShortAnswerPageBytes = 32 << 10
+	MaxScanRangeCount    = 1024
 )
 
 // Query asks for the manifest pages that one walk reads. It sets at most one of Paths, Digest,
@@ -109,13 +112,16 @@ type List struct {
 	Limit     int    `cbor:"3,keyasint"`
 }
 
-// Scan holds the arguments of [manifest.Tree.ScanLive], or of [manifest.Tree.ScanChanged] if
-// ChangedOnly is set. Query.AsOf is the epoch argument of either.
+// Scan holds a [manifest.Selection], whose Epoch is Query.AsOf.
 type Scan struct {
-	Prefix          string `cbor:"1,keyasint,omitempty"`
-	AfterPath       string `cbor:"2,keyasint,omitempty"`
-	AfterAddedEpoch uint64 `cbor:"3,keyasint,omitempty"`
-	ChangedOnly     bool   `cbor:"4,keyasint,omitempty"`
+	Prefix          string               `cbor:"1,keyasint,omitempty"`
+	AfterPath       string               `cbor:"2,keyasint,omitempty"`
+	AfterAddedEpoch uint64               `cbor:"3,keyasint,omitempty"`
+	ChangedOnly     bool                 `cbor:"4,keyasint,omitempty"`
+	Ranges          []manifest.PathRange `cbor:"5,keyasint,omitempty"`
+	IsShallow       bool                 `cbor:"6,keyasint,omitempty"`
+	// IsShort asks for the first entries early: see [ShortAnswerPageBytes].
+	IsShort bool `cbor:"7,keyasint,omitempty"`
 }
 
 // RowScan holds the arguments of [manifest.Table.Scan], which stops after Limit rows.
@@ -210,6 +216,8 @@ func (q Query) validate() error {
 		return fmt.Errorf("knownPageCount=%d exceeds %d", len(q.KnownPages), MaxKnownPageCount)
 	case q.List != nil && (q.List.Limit < 1 || q.List.Limit > MaxListCount):
 		return fmt.Errorf("list limit=%d must be from 1 to %d", q.List.Limit, MaxListCount)
+	case q.Scan != nil && len(q.Scan.Ranges) > MaxScanRangeCount:
+		return fmt.Errorf("rangeCount=%d exceeds %d", len(q.Scan.Ranges), MaxScanRangeCount)
 	case q.Rows != nil && (q.Rows.Limit < 1 || q.Rows.Limit > MaxListCount):
 		return fmt.Errorf("row limit=%d must be from 1 to %d", q.Rows.Limit, MaxListCount)
 	}

@@ -20,12 +20,12 @@ type Trace struct {
 	Entries []manifest.Entry
 	// Rows holds the rows of Query.Rows that the walk reached.
 	Rows []manifest.Row
-	// IsPartial is set if the walk stopped at [AnswerPageBytes].
+	// IsPartial is set if the walk stopped at its limit of bytes.
 	IsPartial bool
 
-	source       manifest.PageSource
-	knownPages   map[signing.Hash]bool
-	newByteCount int
+	source                 manifest.PageSource
+	knownPages             map[signing.Hash]bool
+	newByteCount, maxBytes int
 }
 
 // Page implements [manifest.PageSource].
@@ -34,7 +34,7 @@ func (t *Trace) Page(hash signing.Hash) (*manifest.Page, error) {
 		return page, nil
 	}
 	isNew := !t.knownPages[hash]
-	if isNew && t.newByteCount >= AnswerPageBytes {
+	if isNew && t.newByteCount >= t.maxBytes {
 		return nil, errAnswerFull
 	}
 	page, err := t.source.Page(hash)
@@ -62,6 +62,9 @@ func (q Query) Locate(location *Location) Query {
 // client to check that none is missing. With an error, the trace holds the pages read until then.
 func (q Query) Walk(tree manifest.Tree) (*Trace, error) {
 	trace := &Trace{Pages: manifest.PageSet{}, source: tree.Source, knownPages: make(map[signing.Hash]bool, len(q.KnownPages))}
+	if trace.maxBytes = AnswerPageBytes; q.Scan != nil && q.Scan.IsShort {
+		trace.maxBytes = ShortAnswerPageBytes
+	}
 	for _, hash := range q.KnownPages {
 		trace.knownPages[hash] = true
 	}
@@ -69,7 +72,7 @@ func (q Query) Walk(tree manifest.Tree) (*Trace, error) {
 	var err error
 	switch {
 	case q.List != nil:
-		_, err = q.RunList(tree)
+		_, err = tree.List(q.List.Directory, q.List.After, q.selectEpoch(), q.List.Limit)
 	case q.Scan != nil:
 		err = q.RunScan(tree, func(manifest.Entry) bool { return true })
 	case q.Rows != nil:
@@ -105,16 +108,14 @@ func (q Query) runLookups(tree manifest.Tree) ([]manifest.Entry, error) {
 	return entries, nil
 }
 
-// RunList runs q.List. With an error it returns the children found until then.
-func (q Query) RunList(tree manifest.Tree) ([]manifest.Child, error) {
-	return tree.List(q.List.Directory, q.List.After, q.selectEpoch(), q.List.Limit)
-}
-
 // RunScan runs q.Scan until visit returns false.
 func (q Query) RunScan(tree manifest.Tree, visit func(manifest.Entry) bool) error {
-	after := manifest.Key{Path: q.Scan.AfterPath, AddedEpoch: q.Scan.AfterAddedEpoch}
-	if q.Scan.ChangedOnly {
-		return tree.ScanChanged(q.Scan.Prefix, after, q.AsOf, visit)
+	selection := manifest.Selection{
+		Prefix: q.Scan.Prefix, After: manifest.Key{Path: q.Scan.AfterPath, AddedEpoch: q.Scan.AfterAddedEpoch},
+		Epoch: q.selectEpoch(), ChangedOnly: q.Scan.ChangedOnly, Ranges: q.Scan.Ranges, IsShallow: q.Scan.IsShallow,
 	}
-	return tree.ScanLive(q.Scan.Prefix, after, q.selectEpoch(), visit)
+	if q.Scan.ChangedOnly {
+		selection.Epoch = q.AsOf
+	}
+	return tree.ScanSelection(selection, visit)
 }

@@ -1,0 +1,196 @@
+// Package snapshot presents one directory in one epoch as a file system.
+//
+// Invariant: an error matches [fs.ErrNotExist] only for a path that the manifest of that epoch provably lacks.
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"unicode/utf8"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/read"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+)
+
+// Snapshot implements client.Snapshot.
+type Snapshot struct {
+	// Context ends the requests of the methods that take none, and of the files that they open.
+	Context context.Context
+	// Epoch and Directory never change.
+	Epoch     model.Epoch
+	Directory string
+
+	client    *session.Client
+	readAhead *readAhead
+}
+
+// Open implements client.Client.OpenSnapshot.
+func Open(ctx context.Context, c *session.Client, options model.SnapshotOptions) (Snapshot, error) {
+	directory, err := listing.ParseDirectory(options.Directory)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	if options.Tag != "" && options.Epoch != 0 {
+		return Snapshot{}, fmt.Errorf("%w: tag=%q and epoch=%d must not both be set", model.ErrInvalidArgument, options.Tag, options.Epoch)
+	}
+	c.RequestHolderMap()
+	if options.Tag != "" {
+		if options.Epoch, err = listing.FindTagEpoch(ctx, c, directory, options.Tag); err != nil {
+			return Snapshot{}, err
+		}
+	}
+	epoch, err := c.SelectEpoch(ctx, options.Epoch)
+	return Snapshot{ctx, epoch, directory, c, newReadAhead(c, epoch, directory)}, err
+}
+
+// Walk implements client.Snapshot.Walk.
+func (s Snapshot) Walk(ctx context.Context, selection model.Selection) iter.Seq2[model.File, error] {
+	return listing.NewSequence(func(yield func(model.File) bool) error {
+		ranges, err := convertSelection(s.Directory, selection)
+		if err != nil {
+			return err
+		}
+		return listing.ScanDirectory(ctx, s.client, s.Epoch, listing.Directory{Path: s.Directory, Ranges: ranges}, func(child model.Child) bool { return yield(child.File) })
+	})
+}
+
+func convertSelection(directory string, selection model.Selection) (ranges []manifest.PathRange, _ error) {
+	root := manifest.FormatPrefix(directory)
+	for _, name := range selection.Paths {
+		name, err := listing.ParseDirectory(name)
+		if err != nil {
+			return nil, err
+		}
+		if name != "" {
+			ranges = append(ranges, manifest.NewPathRange(root+name, root+name))
+		}
+		ranges = append(ranges, manifest.NewPrefixRange(root+manifest.FormatPrefix(name)))
+	}
+	for _, prefix := range selection.Prefixes {
+		if !utf8.ValidString(prefix) || len(prefix) > manifest.MaxPathBytes {
+			return nil, fmt.Errorf("%w: prefix=%.200q must be at most %d bytes of UTF-8", model.ErrInvalidArgument, prefix, manifest.MaxPathBytes)
+		}
+		ranges = append(ranges, manifest.NewPrefixRange(root+prefix))
+	}
+	return manifest.MergeRanges(ranges), nil
+}
+
+// Stat implements [fs.StatFS].
+func (s Snapshot) Stat(name string) (fs.FileInfo, error) {
+	info, err := s.describePath(name)
+	if err != nil {
+		return nil, newPathError("stat", name, err)
+	}
+	return info, nil
+}
+
+// Open implements [fs.FS].
+func (s Snapshot) Open(name string) (fs.File, error) {
+	info, err := s.describePath(name)
+	switch {
+	case err != nil:
+		return nil, newPathError("open", name, err)
+	case info.IsDir():
+		return &directory{snapshot: s, name: name}, nil
+	case info.file.RetiredEpoch != 0:
+		return nil, newPathError("open", name, &model.RetiredError{File: info.file})
+	}
+	return newFile(s, name, info), nil
+}
+
+// ReadFile implements [fs.ReadFileFS].
+func (s Snapshot) ReadFile(name string) ([]byte, error) {
+	opened, err := s.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = opened.Close() }()
+	regular, ok := opened.(*file)
+	if !ok {
+		return nil, newPathError("read", name, syscall.EISDIR)
+	}
+	return regular.readAll()
+}
+
+// ReadDir implements [fs.ReadDirFS].
+func (s Snapshot) ReadDir(name string) (entries []fs.DirEntry, _ error) {
+	archivePath, err := s.joinPath(name)
+	if err == nil {
+		err = listing.ScanDirectory(s.Context, s.client, s.Epoch, listing.Directory{Path: archivePath, IsShallow: true}, func(child model.Child) bool {
+			entries = append(entries, &fileInfo{strings.TrimSuffix(child.Name, "/"), child.File})
+			return true
+		})
+	}
+	if errors.Is(err, model.ErrNotFound) {
+		if _, err = s.describePath(name); err == nil {
+			err = syscall.ENOTDIR
+		}
+	}
+	if err != nil {
+		return nil, newPathError("readdir", name, err)
+	}
+	// The manifest sorts a subdirectory by its name with a slash.
+	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	return entries, nil
+}
+
+// joinPath returns the path of name in the archive.
+func (s Snapshot) joinPath(name string) (string, error) {
+	if name == "." {
+		return s.Directory, nil
+	}
+	archivePath := manifest.FormatPrefix(s.Directory) + name
+	if err := manifest.ValidatePath(archivePath); err != nil {
+		return "", fmt.Errorf("%w: %w", fs.ErrInvalid, err)
+	}
+	return archivePath, nil
+}
+
+func (s Snapshot) describePath(name string) (*fileInfo, error) {
+	archivePath, err := s.joinPath(name)
+	if err != nil {
+		return nil, err
+	}
+	info := &fileInfo{name: path.Base(name)}
+	var fileErr error
+	if name != "." && s.Epoch.Number > 0 {
+		info.file, fileErr = read.ResolvePath(s.Context, s.client, archivePath, s.Epoch.Number)
+		if !errors.Is(fileErr, model.ErrNotFound) && !errors.Is(fileErr, model.ErrRetired) {
+			return info, fileErr
+		}
+	}
+	// A directory may have taken the path of a retired file.
+	err = listing.ScanDirectory(s.Context, s.client, s.Epoch, listing.Directory{Path: archivePath}, func(model.Child) bool { return false })
+	if errors.Is(err, model.ErrNotFound) && fileErr != nil {
+		err = fileErr
+	}
+	return info, err
+}
+
+// newPathError returns nil if err is nil.
+func newPathError(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, model.ErrNotFound) {
+		err = notExistError{err}
+	} else if errors.Is(err, fs.ErrNotExist) { // For example, from a missing local file.
+		err = fmt.Errorf("%w: %s", model.ErrUnavailable, err.Error())
+	}
+	return &fs.PathError{Op: operation, Path: name, Err: err}
+}
+
+// notExistError matches [fs.ErrNotExist] as well as the error that it wraps.
+type notExistError struct{ error }
+
+func (e notExistError) Unwrap() []error { return []error{e.error, fs.ErrNotExist} }
