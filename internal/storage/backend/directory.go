@@ -15,6 +15,7 @@ type Directory struct {
 	fileSystem FileSystem
 	// syncedDirectories has the paths of the directories whose own entries are known to be durable.
 	syncedDirectories sync.Map
+	commits           groupCommit
 }
 
 // NewDirectory does no I/O.

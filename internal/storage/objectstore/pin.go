@@ -99,7 +99,9 @@ func (s *Store) recoverPin(name string) string {
 	if errors.Is(err, ErrDamaged) && durable.ClassifyReadError(err) == durable.ReadDamaged && s.disk.Remove(path) == nil {
 		return ""
 	}
-	if err == nil && s.disk.NewWriter().Sync(nil, path) == nil && s.disk.Rename(path, formatPinPath(finalName)) == nil {
+	writes := s.disk.NewWriter()
+	defer writes.Close()
+	if err == nil && writes.Sync(nil, path) == nil && s.disk.Rename(path, formatPinPath(finalName)) == nil {
 		return finalName
 	}
 	return name
