@@ -16,7 +16,7 @@ func (g *ingester) restoreParts() {
 			continue
 		}
 		incoming, output := g.newIncomingObject(part.LastValidEpoch)
-		incoming.offset, incoming.suspendedAt, incoming.isRestored = part.Size, part.ReceivedAt, true
+		incoming.offset, incoming.suspendedAt = part.Size, part.ReceivedAt
 		incoming.startEpoch = g.pins.estimatePublisherEpoch(part.LastValidEpoch)
 		started := make(chan struct{})
 		source := &partReader{file: part.File, prefix: io.NewSectionReader(part.File, 0, part.Size), incoming: incoming, markStarted: sync.OnceFunc(func() { close(started) })}

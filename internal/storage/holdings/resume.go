@@ -40,8 +40,8 @@ type incomingObject struct {
 	offset      int64
 	startEpoch  uint64
 	suspendedAt time.Time
-	// isRestored means that an earlier process received the first bytes. isLate means that the write began after the service stopped.
-	isRestored, isLate bool
+	// isLate means that the write began after the service stopped.
+	isLate bool
 	// stopCause is the argument of stop.
 	stopCause atomic.Pointer[error]
 }
@@ -218,7 +218,7 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 	<-incoming.done
 	w.batch = incoming.batch
 	w.batch.LastValidEpoch = w.pin.LastValidEpoch()
-	if incoming.isRestored && errors.Is(incoming.err, content.ErrMismatch) { // A power loss may have damaged the part.
+	if offset > 0 && errors.Is(incoming.err, content.ErrMismatch) { // A power loss may have damaged the part, or a relay may have falsified it.
 		return fmt.Errorf("%w: object %s does not match its hashes after it was resumed at offset=%d", ErrPartLost, object.ID, offset)
 	}
 	if incoming.err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -48,6 +49,14 @@ func (g *ingester) CheckOwnCopy(object content.Object) (isIntact bool, _ error) 
 func (g *ingester) BeginUpload(offer protocol.UploadOffer) *Upload {
 	return &Upload{writer: g.newWriter(g.pins.pinOffer(offer)), objects: offer.Objects, isAdded: map[content.Object]bool{}}
 }
+
+// Fork returns an upload of the same offer for another goroutine. The caller commits it before it closes u, and does not close it.
+func (u *Upload) Fork() *Upload {
+	return &Upload{writer: u.ingester.newWriter(u.pin), objects: u.objects, isAdded: map[content.Object]bool{}}
+}
+
+// OpenUploaded has the contract of [objectstore.Store.OpenGrowing].
+func (g *ingester) OpenUploaded(id content.ID) (backend.File, error) { return g.store.OpenGrowing(id) }
 
 // Receive reads the bytes of object from offset on. It skips those of a stored object, which needs no space or sync.
 func (u *Upload) Receive(object content.Object, offset int64, body io.Reader) error {

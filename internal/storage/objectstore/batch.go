@@ -70,7 +70,7 @@ func (b *Batch) add(object content.Object, data io.Reader, record *partRecord, r
 		b.store.partPaths.Store(staged.dataPath, true)
 		b.store.savePartRecord(staged.dataPath, record)
 	}
-	b.store.staged.Store(staged.dataPath, staged)
+	b.store.registerStaged(staged)
 	if err := cmp.Or(write(b.writes, staged, cancellableReader{data, staged}), staged.checkCancelled()); err != nil {
 		staged.isSuspended = record != nil && errors.Is(err, ErrSuspended)
 		b.store.discard(staged)
@@ -125,8 +125,7 @@ func markFull(err error) error {
 
 // discard deletes the temporary files of staged and releases its reservation.
 func (s *Store) discard(staged stagedObject) {
-	s.staged.Delete(staged.dataPath)
-	s.partPaths.Delete(staged.dataPath)
+	s.unregisterStaged(staged)
 	for _, path := range staged.listPaths() {
 		_ = s.disk.Remove(path) // The next start deletes what remains.
 	}
@@ -199,8 +198,7 @@ func (s *Store) install(staged stagedObject, finalPaths []string) ([]string, err
 	if staged.recordPath != "" {
 		_ = s.disk.Remove(staged.recordPath) // The next start deletes what remains.
 	}
-	s.staged.Delete(staged.dataPath)
-	s.partPaths.Delete(staged.dataPath)
+	s.unregisterStaged(staged)
 	s.unmovable.Delete(id)
 	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
 	return append(finalPaths, path), nil

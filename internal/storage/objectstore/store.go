@@ -75,8 +75,8 @@ type Store struct {
 
 	// prefixLocks order the renames and removals in one prefix with its usage counter.
 	prefixLocks [PrefixCount]sync.Mutex
-	// staged has each stagedObject that is being written or awaits its commit, by dataPath.
-	staged sync.Map
+	// staged has each stagedObject that is being written or awaits its commit, by dataPath. stagedPaths has the newest dataPath of each ID.
+	staged, stagedPaths sync.Map
 	// unmovable has the IDs of damaged files that could not be quarantined.
 	unmovable sync.Map
 	rebuilds  singleflight.Group

@@ -1,0 +1,30 @@
+package objectstore
+
+import (
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+)
+
+// OpenGrowing opens the store's own copy of id, or else the temporary file of its newest write, which
+// has the unverified bytes so far. It never opens an adopted file. It may miss a file that a commit is renaming.
+func (s *Store) OpenGrowing(id content.ID) (backend.File, error) {
+	path := formatPath(objectsName, id)
+	if info, err := s.disk.Lstat(path); err == nil && info.Mode().IsRegular() {
+		return s.disk.Open(path)
+	}
+	if dataPath, isStaged := s.stagedPaths.Load(id); isStaged {
+		return s.disk.Open(dataPath.(string))
+	}
+	return nil, ErrNotFound
+}
+
+func (s *Store) registerStaged(staged stagedObject) {
+	s.staged.Store(staged.dataPath, staged)
+	s.stagedPaths.Store(staged.object.ID, staged.dataPath)
+}
+
+func (s *Store) unregisterStaged(staged stagedObject) {
+	s.staged.Delete(staged.dataPath)
+	s.stagedPaths.CompareAndDelete(staged.object.ID, staged.dataPath)
+	s.partPaths.Delete(staged.dataPath)
+}
