@@ -1,0 +1,161 @@
+// Package hashcache remembers the hashes of local files under their path, size, times and inode, as git's index does.
+//
+// Invariant: an entry is stored only if every later write to its file changes that metadata. A missing, damaged or
+// full cache only causes misses. See docs/design/local-copies.md.
+package hashcache
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// tableName includes the version of the format.
+const tableName = "file-hashes-1"
+
+// Facts is what is known about the bytes of a file.
+type Facts struct {
+	BLAKE3 signing.Hash
+	// SHA256 is zero unless it has been computed from the bytes.
+	SHA256 signing.Hash
+	// KeyScanVersion is the version of a search that has found no private key in the bytes, or 0.
+	KeyScanVersion uint8
+}
+
+// Cache holds the entries of one tree. Names are slash-separated and relative to it. It is safe for concurrent use, also by
+// several processes. A nil *Cache stores nothing.
+type Cache struct {
+	treePath string
+	table    table
+	// isLocalByDevice maps a device number to its result of isLocalFileSystem.
+	isLocalByDevice sync.Map
+	getTime         func() time.Time
+}
+
+// Open returns the cache in cacheDirectory for the files under the existing directory treePath. It returns nil if cacheDirectory
+// is "", is not writable, or is inside the tree, which the cache must not change.
+func Open(cacheDirectory, treePath string) *Cache {
+	if cacheDirectory == "" || os.MkdirAll(cacheDirectory, 0o700) != nil {
+		return nil
+	}
+	cacheDirectory, cacheErr := resolvePath(cacheDirectory)
+	treePath, treeErr := resolvePath(treePath)
+	relative, err := filepath.Rel(treePath, cacheDirectory)
+	if errors.Join(cacheErr, treeErr) != nil || (err == nil && filepath.IsLocal(relative)) {
+		return nil
+	}
+	file, err := os.OpenFile(filepath.Join(cacheDirectory, tableName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil
+	}
+	return &Cache{treePath: treePath, table: table{file: file, levelCount: maxLevelCount}, getTime: time.Now}
+}
+
+func resolvePath(path string) (string, error) {
+	path, err := filepath.EvalSymlinks(path)
+	if err == nil && !filepath.IsAbs(path) {
+		var workingDirectory string
+		if workingDirectory, err = os.Getwd(); err == nil { // It may contain a link, which a leading ".." must not remove.
+			return filepath.EvalSymlinks(workingDirectory + string(filepath.Separator) + path)
+		}
+	}
+	return path, err
+}
+
+// Close releases the cache. Each entry has been written when it was stored.
+func (c *Cache) Close() {
+	if c != nil {
+		_ = c.table.file.Close() // A lost entry is a miss.
+	}
+}
+
+// Lookup returns the facts of the regular file name, if it is unchanged since they were stored. info is its result of Stat.
+func (c *Cache) Lookup(name string, info fs.FileInfo) (Facts, bool) {
+	if c == nil {
+		return Facts{}, false
+	}
+	current, ok := c.findStamp(name, info)
+	if !ok {
+		return Facts{}, false
+	}
+	return c.table.get(c.deriveKey(name, current))
+}
+
+// Compute returns the result of read, which reads all of file, the open file name. It stores the result unless the file
+// has changed during the call, or so shortly before it that another change could leave the same times.
+func (c *Cache) Compute(name string, file *os.File, read func() (Facts, error)) (Facts, error) {
+	if c == nil {
+		return read()
+	}
+	startTime := c.getTime()
+	before, beforeErr := readStamp(file)
+	facts, err := read()
+	after, afterErr := readStamp(file)
+	if errors.Join(beforeErr, err, afterErr) == nil && before == after && before.isSettled(startTime, c.isLocal(name, before)) {
+		c.table.put(c.deriveKey(name, before), facts)
+	}
+	return facts, err
+}
+
+// RecordWritten stores the facts of a file that the caller has written, and then given the time modified and its name.
+// info is a result of Stat since then.
+func (c *Cache) RecordWritten(name string, info fs.FileInfo, modified time.Time, facts Facts) {
+	if c == nil {
+		return
+	}
+	if current, ok := c.findStamp(name, info); ok && current.modifiedUnixNano == modified.UnixNano() && current.hasDistinctTimes() {
+		c.table.put(c.deriveKey(name, current), facts)
+	}
+}
+
+// Forget removes the entry of name. Call it if the bytes contradict the entry, as after a write through a memory mapping.
+func (c *Cache) Forget(name string, info fs.FileInfo) {
+	if c == nil {
+		return
+	}
+	if current, ok := c.findStamp(name, info); ok {
+		c.table.remove(c.deriveKey(name, current))
+	}
+}
+
+// findStamp opens a file on a network file system, since only that revalidates the attributes that its client has cached.
+func (c *Cache) findStamp(name string, info fs.FileInfo) (stamp, bool) {
+	if !info.Mode().IsRegular() {
+		return stamp{}, false
+	}
+	if current, ok := convertInfo(info); ok && c.isLocal(name, current) {
+		return current, true
+	}
+	file, err := os.Open(filepath.Join(c.treePath, name))
+	if err != nil {
+		return stamp{}, false
+	}
+	defer func() { _ = file.Close() }() // It is read-only.
+	current, err := readStamp(file)
+	return current, err == nil && current.size == info.Size()
+}
+
+func (c *Cache) isLocal(name string, current stamp) bool {
+	isLocal, ok := c.isLocalByDevice.Load(current.device)
+	if !ok {
+		isLocal = isLocalFileSystem(filepath.Join(c.treePath, name))
+		c.isLocalByDevice.Store(current.device, isLocal)
+	}
+	return isLocal.(bool)
+}
+
+// deriveKey omits the device number, which changes with each mount of a network file system.
+func (c *Cache) deriveKey(name string, current stamp) key {
+	data := append(make([]byte, 0, 512), filepath.Join(c.treePath, name)...)
+	pathHash := sha256.Sum256(data)
+	data = fmt.Appendf(data, "\x00%x %x %x %x", current.inode, current.size, current.modifiedUnixNano, current.changedUnixNano)
+	return key{inode: current.inode, tag: binary.LittleEndian.Uint64(pathHash[:]) | 1, version: sha256.Sum256(data)}
+}
