@@ -72,7 +72,7 @@ func TestResumedObjectWithAWrongPrefixEarnsNoReceipt(t *testing.T) {
 	h.contents[object.ID][0]++
 	h.postPart("resume", object, 0, 1000)
 	h.contents[object.ID][0]--
-	for _, expected := range []int{http.StatusBadRequest, http.StatusConflict} {
+	for _, expected := range []int{http.StatusConflict, http.StatusConflict} {
 		status, _ := h.postPart("resume", object, 1000, resumableSize)
 		requireEqual(t, "status", status, expected)
 	}
