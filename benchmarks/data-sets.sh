@@ -83,6 +83,7 @@ measure_transfers() {
 
 # run_load writes the results of the reference reads and faults to the directory $1, and their report to $1.txt.
 run_load() {
+	echo "$(date +%T) reference load: ${1##*/}" >&2
 	# shellcheck disable=SC2086 # LOAD_FLAGS is a list.
 	run_on_every_machine run --seed "$LOAD_SEED" --output "$1" $LOAD_FLAGS >"$1.txt" 2>"$1.log" || { tail -n 5 "$1.log" >&2; return 1; }
 }
@@ -95,7 +96,7 @@ measure_beside_load() {
 	run_load "$results/alone"
 	run_load "$results/beside" &
 	load_process_id=$!
-	measure_transfers --beside-load "$results/beside" --cases get "$@" >"$results/transfers.txt" || status=1
+	measure_transfers --beside-load "$results/beside" "$@" >"$results/transfers.txt" || status=1
 	wait $load_process_id || status=1
 	cat "$results/beside.txt" "$results/transfers.txt"
 	echo "LOAD_SEED=$LOAD_SEED $LOAD_FLAGS"

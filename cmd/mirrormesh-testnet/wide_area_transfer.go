@@ -38,9 +38,12 @@ func newTransferCommand() *cobra.Command {
 	flags.DurationVar(&options.ReplicationTimeout, "replication-timeout", 30*time.Second, "longest wait for the last copy after a publish has returned")
 	flags.StringVar(&options.Program, "program", "", "`FILE` of the clients' mirrormesh (default: the servers')")
 	flags.StringVar(&options.ClientDirectory, "client-directory", "", "`DIRECTORY` for the clients' files (default: the mesh's)")
-	flags.StringVar(&options.LoadDirectory, "beside-load", "", "new output `DIRECTORY` of a run: start with its reads, and repeat until they end")
+	flags.StringVar(&options.LoadDirectory, "beside-load", "", "new output `DIRECTORY` of a run: repeat one case, by default get, during its reads")
 	return setMeshRunner(command, func(mesh *widearea.Mesh) error {
 		options.Command = flags.Args()
+		if options.LoadDirectory != "" && !flags.Changed("cases") {
+			options.Cases = []string{"get"}
+		}
 		if err := options.Validate(); err != nil {
 			return usageError{err}
 		}
