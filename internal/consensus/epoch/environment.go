@@ -76,6 +76,10 @@ type Application interface {
 	IsHalted() bool
 }
 
+func (c Config) isDisconnected(voter signing.PublicKey) bool {
+	return c.IsDisconnected != nil && voter != c.Key && c.IsDisconnected(voter)
+}
+
 // Signatures is the signature scheme of votes. The server uses [Ed25519Signatures].
 type Signatures interface {
 	// SignVote signs with the key in [Config].

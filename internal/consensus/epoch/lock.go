@@ -8,10 +8,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// trustedSuspicionCount is the number of stalled rounds after which a proposer waits for
-// the lock reports of suspected voters too.
-const trustedSuspicionCount = 2
-
 // lockOffer is a verified lock above the local one. It is adopted only with its change set:
 // a lock on a header that no honest voter can propose would stall the epoch forever.
 type lockOffer struct {
@@ -122,28 +118,20 @@ func (m *Machine) receiveLockReport(voterIndex int, message *Message) error {
 	if message.Round > m.round.number {
 		m.sendPosition(m.voters[voterIndex], message)
 	}
-	if message.Round < m.round.number || m.getProposer(message.Round) != m.selfIndex || m.round.proposal != nil {
-		return nil
-	}
 	if message.Round == m.round.number && !slices.Contains(m.round.reporters, voterIndex) {
 		m.round.reporters = append(m.round.reporters, voterIndex)
 	}
 	return m.offerLock(voterIndex, message.Lock)
 }
 
-// hasCollectedLocks reports whether the proposer has waited long enough for lock reports:
-// until all have arrived, or for a fraction of the timeout that grows with each stalled round.
+// hasCollectedLocks reports whether the proposer has waited long enough for lock reports. The wait does not grow with
+// the timeout, which differs between voters. A lock that it misses is broadcast in answer to its proposal.
 func (m *Machine) hasCollectedLocks() bool {
-	if m.stalledCount == 0 && len(m.offers) == 0 {
-		return true
-	}
-	wait := m.getRoundTimeout() * time.Duration(min(max(m.stalledCount, 1), 4)) / 8
-	if m.hasElapsed(m.round.startedAt + wait) {
+	if (m.stalledCount == 0 && len(m.offers) == 0) || m.hasElapsed(m.round.startedAt+m.config.RoundTimeout/4) {
 		return true
 	}
 	for index, voter := range m.voters {
-		isSkipped := index == m.selfIndex || slices.Contains(m.round.reporters, index)
-		if !isSkipped && (m.stalledCount > trustedSuspicionCount || !m.config.Application.IsSuspected(voter)) {
+		if index != m.selfIndex && !slices.Contains(m.round.reporters, index) && !m.config.Application.IsSuspected(voter) {
 			return false
 		}
 	}

@@ -52,8 +52,8 @@ type epochState struct {
 	dueAt time.Duration
 	// isActive is set once the epoch is known to be needed. Round timers run only then.
 	isActive bool
-	// stalledCount and skippedCount count the rounds that ended without a certificate: those
-	// that were attempted, and those that this voter timed out at once.
+	// stalledCount and skippedCount count the rounds that ended without a certificate: those that had
+	// a proposal or outlasted this voter's timer, and those that it skipped on suspicion.
 	stalledCount, skippedCount int
 
 	lock       *Lock

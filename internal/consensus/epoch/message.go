@@ -42,7 +42,7 @@ const (
 	KindDecision
 	// KindPosition states the sender's Epoch and Round.
 	KindPosition
-	// KindLockReport tells the proposer of Round the sender's Lock, if it has one.
+	// KindLockReport tells the proposer of Round the sender's Lock, if it has one, and every voter if the proposal has missed it.
 	KindLockReport
 	// KindFetch asks for the change set of Header.
 	KindFetch

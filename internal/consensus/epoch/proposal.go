@@ -18,6 +18,12 @@ type proposal struct {
 	changeSetBytes     int
 	arrivedAt, fetchAt time.Duration
 	fetchCount         int
+	lockRank           uint64
+}
+
+// missesLock reports whether the round has a proposal that a voter with lock cannot prepare.
+func (r *roundState) missesLock(lock *Lock) bool {
+	return r.proposal != nil && lock.Rank() > r.proposal.lockRank && lock.Header != r.proposal.header
 }
 
 // ProposerIndex returns the voter that proposes in a round. The index advances by a stride
@@ -128,7 +134,7 @@ func (s signerSet) getRelayGroupSize() int { return int(math.Sqrt(float64(len(s.
 func (m *Machine) acceptProposal(message *Message) {
 	m.activate()
 	m.round.timerStartedAt, m.round.isBuilding = m.now, false
-	m.round.proposal = &proposal{vote: *message.Vote, header: *message.Header, changeSetBytes: int(message.ChangeSetBytes), arrivedAt: m.now}
+	m.round.proposal = &proposal{vote: *message.Vote, header: *message.Header, changeSetBytes: int(message.ChangeSetBytes), arrivedAt: m.now, lockRank: message.Lock.Rank()}
 	m.round.proposal.fetchAt = m.now + m.getTransferAllowance()/2 + m.config.RoundTimeout/8
 }
 
@@ -143,6 +149,9 @@ func (m *Machine) receiveProposal(senderIndex int, message *Message) error {
 	// The proposer's own key reaches here only from a second copy of it.
 	if m.round.proposal == nil && proposerIndex != m.selfIndex {
 		m.acceptProposal(message)
+		if m.round.missesLock(m.lock) { // A faulty voter may have shown it to no other.
+			m.broadcast(&Message{Kind: KindLockReport, Lock: m.lock})
+		}
 	}
 	if m.round.proposal == nil || m.round.proposal.vote.Vote.HeaderHash != hash {
 		return nil

@@ -31,7 +31,7 @@ const (
 	storeTimeFactor = 8
 	// resendAggregatorCount is the number of later proposers that receive the first resend.
 	resendAggregatorCount = 3
-	// maxSkipCount bounds the rounds of an epoch that end without making the timeout grow.
+	// maxSkipCount bounds the rounds of an epoch that are skipped on a suspicion, other than that of a disconnected proposer.
 	maxSkipCount = 16
 )
 
@@ -39,8 +39,8 @@ const (
 type timeoutState struct {
 	// vote is this voter's timeout, once signed. It does not end its voting in the round.
 	vote *SignedVote
-	// isSkipped is set if vote was signed without waiting.
-	isSkipped bool
+	// isSkipped is set if vote was signed on a suspicion that counts against maxSkipCount, and isExpired if at the round's deadline.
+	isSkipped, isExpired bool
 	// isDeclined is set if the proposer timed out without proposing.
 	isDeclined bool
 	// isAbandoned is set if the proposer timed out with another incarnation than that of its proposal.
@@ -105,7 +105,7 @@ func (r *roundState) hasLargeProposal() bool {
 // hasSlowProposal reports whether the round's transfer or work may delay messages by more than a probe's timeout.
 func (m *Machine) hasSlowProposal() bool {
 	pending := m.checks.findHash(m.round.getProposedHash())
-	return m.round.hasLargeProposal() || (m.round.proposal != nil && m.round.workTime > m.config.RoundTimeout/4) ||
+	return m.round.hasLargeProposal() || m.round.workTime > m.config.RoundTimeout/4 || (m.round.buildStartedAt != 0 && !m.isProposer()) ||
 		(pending != nil && m.now-pending.startedAt > m.config.RoundTimeout/4)
 }
 
@@ -127,10 +127,18 @@ func (m *Machine) timeOut() {
 	}
 	state := &m.round.timeout
 	if state.vote == nil {
-		state.isSkipped = m.shouldSkipRound()
-		// Quicker voters time out while the others still receive or check a slow proposal. A quorum has checked a locked one.
-		isJoining := state.isBlocked && (!m.hasSlowProposal() || m.lock != nil || m.isProposerDisconnected())
-		if !state.isSkipped && !isJoining && (!m.isActive || !m.hasElapsed(m.getRoundDeadline())) {
+		switch isDisconnected := m.isProposerDisconnected(); {
+		case m.isRoundLost():
+		case m.shouldSkipProposer():
+			state.isSkipped = !isDisconnected
+		case m.isActive && m.hasElapsed(m.getRoundDeadline()):
+			state.isExpired = true
+		case m.hasSlowProposal() && (m.lock == nil || m.round.hasCommitted) && !isDisconnected:
+			return // Quicker voters time out while the others still receive or check it. A quorum has checked one from an earlier round.
+		case state.isBlocked:
+		case m.skippedCount < maxSkipCount && m.votes.isBlockedWith(m.config.isDisconnected):
+			state.isSkipped = true
+		default:
 			return
 		}
 		state.vote, state.aggregatorIndex = m.signVote(certificate.Timeout, signing.Hash{}), -1
@@ -154,17 +162,18 @@ func (m *Machine) timeOut() {
 	}
 }
 
-// shouldSkipRound reports whether waiting for the round's timer would gain nothing.
-func (m *Machine) shouldSkipRound() bool {
-	proposerIndex := m.getProposer(m.round.number)
-	if !m.mayVote() || m.round.timeout.isDeclined || m.round.timeout.isAbandoned || m.round.isRefused ||
-		slices.Contains(m.round.checkedSenders, proposerIndex) {
-		return true
-	}
+// isRoundLost reports whether this voter is certain to sign no prepare in the round, or its proposer to aggregate none.
+func (m *Machine) isRoundLost() bool {
+	return !m.mayVote() || m.round.timeout.isDeclined || m.round.timeout.isAbandoned || m.round.isRefused || m.round.missesLock(m.lock) ||
+		slices.Contains(m.round.checkedSenders, m.getProposer(m.round.number))
+}
+
+// shouldSkipProposer reports whether the proposer seems to be down, while the other voters can form a quorum.
+func (m *Machine) shouldSkipProposer() bool {
 	// Suspicion may be wrong, and usually is while a slow proposal occupies the proposer's links or cores.
-	// Its limits keep it from ending every round.
-	if (m.hasSlowProposal() && !m.isProposerDisconnected()) ||
-		proposerIndex == m.selfIndex || m.skippedCount >= maxSkipCount || !m.config.Application.IsSuspected(m.voters[proposerIndex]) {
+	// Its limit keeps it from ending every round.
+	if m.isProposer() || !m.config.Application.IsSuspected(m.voters[m.getProposer(m.round.number)]) ||
+		((m.hasSlowProposal() || m.skippedCount >= maxSkipCount) && !m.isProposerDisconnected()) {
 		return false
 	}
 	suspectedCount := 0
@@ -177,7 +186,7 @@ func (m *Machine) shouldSkipRound() bool {
 }
 
 func (m *Machine) isProposerDisconnected() bool {
-	return m.config.IsDisconnected != nil && !m.isProposer() && m.config.IsDisconnected(m.voters[m.getProposer(m.round.number)])
+	return m.config.isDisconnected(m.voters[m.getProposer(m.round.number)])
 }
 
 // listAggregators returns the next count proposers that are not suspected. The list is not empty.
@@ -286,10 +295,12 @@ func (m *Machine) receiveEntry(message *Message) error {
 }
 
 func (m *Machine) enterRound(entry *certificate.Quorum, isAggregator bool) {
-	if m.round.timeout.isSkipped && m.round.proposal == nil && m.skippedCount < maxSkipCount {
-		m.skippedCount++
-	} else if m.isActive && m.isVoter() {
+	// A round that other voters ended before its proposal says nothing about this voter's timeout.
+	if m.round.timeout.isExpired || m.round.proposal != nil {
 		m.stalledCount++
+	}
+	if m.round.timeout.isSkipped {
+		m.skippedCount++
 	}
 	if m.round.hasLargeProposal() && m.lock.Rank() <= m.round.number && !m.round.timeout.isAbandoned && !m.isProposerDisconnected() {
 		m.congestionShift = min(m.congestionShift+3, maxCongestionShift)

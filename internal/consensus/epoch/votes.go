@@ -74,6 +74,12 @@ func (l *voteLog) listAbsentVoters(voteType certificate.VoteType) (absent []sign
 	return absent
 }
 
+// isBlockedWith reports whether the current round has a timeout, and the voters without one are no quorum unless disconnected ones count.
+func (l *voteLog) isBlockedWith(isDisconnected func(signing.PublicKey) bool) bool {
+	return l.findTally(certificate.Timeout, l.round) != nil &&
+		len(slices.DeleteFunc(l.listAbsentVoters(certificate.Timeout), isDisconnected)) < l.voters.QuorumSize()
+}
+
 func (t *tally) searchVoter(voterIndex int) (position int, found bool) {
 	return slices.BinarySearchFunc(t.votes, uint32(voterIndex), func(vote loggedVote, index uint32) int { return cmp.Compare(vote.VoterIndex, index) })
 }

@@ -39,6 +39,7 @@ var mutations = []mutation{
 	{"commit without witnesses", "consensus/epoch/witness.go", "if m.hasQuorum(isStored) {", "if true {", lostStateTest, Agreement},
 	{"one witness of three suffices", "consensus/epoch/signers.go", "witnessCount >= min(len(s.getWitnesses())/2+1, usableCount)", "witnessCount >= min(1, usableCount)", lostStateTest, Agreement},
 	{"timer runs during a check", "consensus/epoch/timeout.go", "round.isBuilding || m.checks.hasHash(round.getProposedHash()) || ", "", "TestSlowSchedulesAreSafeAndLive", Liveness},
+	{"the wait for locks grows", "consensus/epoch/lock.go", "m.round.startedAt+m.config.RoundTimeout/4", "m.round.startedAt+m.getRoundTimeout()", "TestOverloadSchedulesResumeWithIdleVoters", Liveness},
 	{"resends back off", "consensus/epoch/clock.go", "maxResendShift = 2", "maxResendShift = 5", "TestOutageSchedulesResumeWithTheQuorum", Liveness},
 	{"no restart after a voter change", "consensus/epoch/restart.go", "isObsolete = previous.epoch == m.restart.epoch &&", "isObsolete = false &&", "TestRestartRepeatsAfterAVoterChange", NoDoubleSignature},
 	{"records ordered by number", "format/certificate/decide.go", "record.Supersedes(p.Header.RecordHash) && ", "", recoveryTest, Durability},

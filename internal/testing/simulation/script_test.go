@@ -289,3 +289,21 @@ func TestSkippedRoundSendsLinearlyManyMessages(t *testing.T) {
 		t.Errorf("messageCount=%d after %v, expected at most %d and no round timeout", messageCount, elapsed, 8*voterCount)
 	}
 }
+
+// TestMissedLockCostsOneRound needs the vote of the only locked voter, whose reports reach no proposer before its proposal.
+func TestMissedLockCostsOneRound(t *testing.T) {
+	s := newScript(t, 4)
+	first, locked, decidedEpoch := s.getProposer(0), s.getProposer(3), s.getNewestEpoch()+1
+	s.setDropFilter(func(_, to *process, message *epoch.Message) bool {
+		isEarlyReport := message.Kind == epoch.KindLockReport && !s.hasSigned(s.getProposer(message.Round), certificate.Proposal, decidedEpoch, message.Round)
+		return isEarlyReport || (message.Kind == epoch.KindPrepared && message.Round == 0 && to != locked)
+	})
+	s.submitFile()
+	s.waitUntil("one other voter is locked", func() bool { return s.hasSigned(locked, certificate.Commit, decidedEpoch, 0) })
+	first.machine = nil
+	startedAt := s.now
+	s.waitUntil("the file is saved", func() bool { return len(s.pending) == 0 })
+	if round, elapsed := s.chain[decidedEpoch].commits.Round, s.now-startedAt; round != 2 || elapsed > 2*roundTimeout {
+		t.Errorf("round=%d after %v, expected round 2 and at most one round timeout", round, elapsed)
+	}
+}

@@ -123,6 +123,10 @@ func TestOutageSchedulesResumeWithTheQuorum(t *testing.T) {
 	runSchedules(t, 300, (*Simulator).RunOutageSchedule, "quorum cut off", "quorum stopped")
 }
 
+func TestOverloadSchedulesResumeWithIdleVoters(t *testing.T) {
+	runSchedules(t, 300, (*Simulator).RunOverloadSchedule, "epochs after a round change", "crash")
+}
+
 func TestRecoverySchedulesLoseNoHistoryUnattended(t *testing.T) {
 	runSchedules(t, 300, (*Simulator).RunRecoverySchedule, "machines restored", "recovery", "recovery without the log",
 		"decision: import", "decision: follow", "decision: await acceptance", "decision: halt")

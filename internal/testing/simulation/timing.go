@@ -51,11 +51,52 @@ func (s *Simulator) RunOutageSchedule(seed uint64) error {
 	for _, p := range affected {
 		p.start()
 	}
+	w.requireEpoch("the quorum's return")
+	return w.getResult()
+}
+
+// RunOverloadSchedule keeps some voters offline throughout. For up to three minutes, messages take several round timeouts, probes
+// fail at random and voters restart. It requires an epoch within resumeTimeout of the last such message. It returns a *[Violation] or nil.
+func (s *Simulator) RunOverloadSchedule(seed uint64) error {
+	const normalDelay = 100 * time.Millisecond
+	w := s.newWorld(seed, scenario{operatorCount: []int{7, 10, 13}[seed%3], epochInterval: time.Minute, maxDelay: normalDelay})
+	w.runGossip()
+	w.runUntil(10*roundTimeout, nil)
+	online := slices.Clone(w.processes)
+	w.random.Shuffle(len(online), func(a, b int) { online[a], online[b] = online[b], online[a] })
+	for range 1 + w.random.IntN(len(online)-w.chain[0].state.voters.QuorumSize()) {
+		online[0].machine, online[0].isRetired, online = nil, true, online[1:]
+	}
+	w.scenario.maxDelay = chooseOption(w.random, 3*roundTimeout, 10*roundTimeout)
+	for endsAt, fileIndex := w.now+w.drawDuration(3*time.Minute), uint8(0); w.now < endsAt && !w.isOver; w.runUntil(w.now+roundTimeout, nil) {
+		if len(w.pending) == 0 {
+			fileIndex++
+			w.submit(change{kind: addFile, subject: fileIndex})
+		}
+		for _, p := range online {
+			p.wronglySuspected = w.random.Uint64() & w.random.Uint64() & w.random.Uint64()
+			if p.tick(); w.drawChance(0.002) {
+				w.crash(p)
+			}
+		}
+	}
+	drainedAt := w.now + w.scenario.maxDelay
+	w.scenario.maxDelay = normalDelay
+	for _, p := range online {
+		p.wronglySuspected = 0
+	}
+	w.runUntil(drainedAt, nil)
+	w.submit(change{kind: addFile, subject: 254})
+	w.requireEpoch("the end of the overload")
+	return w.getResult()
+}
+
+// requireEpoch reports a violation unless an epoch follows within resumeTimeout, and every pending change after that.
+func (w *world) requireEpoch(cause string) {
 	stalledEpoch := w.getNewestEpoch()
 	w.runUntil(w.now+resumeTimeout, func() bool { return w.getNewestEpoch() > stalledEpoch })
 	if w.getNewestEpoch() == stalledEpoch {
-		w.fail(Liveness, "no epoch after epoch=%d within %v of the quorum's return", stalledEpoch, resumeTimeout)
+		w.fail(Liveness, "no epoch after epoch=%d within %v of %s", stalledEpoch, resumeTimeout, cause)
 	}
 	w.checkLiveness()
-	return w.getResult()
 }
