@@ -26,7 +26,7 @@ const (
 // waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first, or if the ledger is obsolete.
 // It calls onAgreement after each poll that meets only the condition of [Service.CaughtUp].
 func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time, onAgreement func()) bool {
-	for fetchCount := 0; ctx.Err() == nil; {
+	for fetchCount, hasAgreement := 0, false; ctx.Err() == nil; {
 		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
 		candidates := s.pickPeers(2 * startPeerCount)
 		if state.Header.Epoch < s.anchor.RequiredEpoch() {
@@ -34,7 +34,14 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time, onA
 			candidates = append(candidates, slices.DeleteFunc(s.introduceAnchorPeers(), isPicked)...)
 			rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 		}
-		answers := s.poll(ctx, candidates, startPeerCount)
+		// After an agreement the server answers readers, whose backlog may delay every further poll.
+		timeout := pollTimeout
+		if hasAgreement {
+			timeout = partialStartDelay - time.Since(startedAt)
+		}
+		pollCtx, cancel := context.WithTimeout(ctx, timeout)
+		answers := s.poll(pollCtx, candidates, startPeerCount)
+		cancel()
 		for _, answer := range answers {
 			claimedEpoch = max(claimedEpoch, answer.Epoch)
 			if answer.IsReady {
@@ -55,13 +62,15 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time, onA
 		case s.comparisonCount.Load() > 0 && (elapsed < isolatedStartDelay || (readyCount == 0 && s.importCount.Load() > 0)):
 		case epoch == 0 && claimedEpoch > 0 && elapsed < isolatedStartDelay:
 		case readyCount >= min(2, max(1, state.Members.StoringOperatorCount()-1)),
-			len(answers) > 0 && elapsed >= partialStartDelay,
+			(len(answers) > 0 || hasAgreement) && elapsed >= partialStartDelay,
 			epoch > 0 && elapsed >= isolatedStartDelay,
 			len(state.Members.Servers) == 1 && state.Members.Servers[0].Key == s.self && elapsed >= partialStartDelay:
 			return ctx.Err() == nil
 		case epoch > 0 && claimedEpoch <= epoch && len(answers) >= agreeingPeerCount:
+			hasAgreement = true
 			onAgreement()
 		}
+		hasAgreement = hasAgreement && elapsed < partialStartDelay
 		_ = wakeup.Sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))
 	}
 	return false

@@ -47,6 +47,8 @@ type Config struct {
 	EpochInterval time.Duration
 	// Anchor is the one on disk at the start.
 	Anchor Anchor
+	// IsStarting, if set, keeps Restart from finishing while it is true. Queries are sent and answered meanwhile.
+	IsStarting func() bool
 	// IsDisconnected, if set, reports whether the link to voter has failed. A full uplink causes
 	// suspicion, but no disconnection. It affects latency only.
 	IsDisconnected func(voter signing.PublicKey) bool

@@ -128,7 +128,7 @@ func (m *Machine) runRestart() {
 	if !state.hasQuorum && m.hasQuorum(func(index int) bool { return state.responders[index].incarnation != nil }) {
 		state.hasQuorum, state.resend = true, resendTimer{}
 	}
-	if state.hasQuorum && state.hasSpanningQuorum(m.signerSet, isAdopted) {
+	if state.hasQuorum && (m.config.IsStarting == nil || !m.config.IsStarting()) && state.hasSpanningQuorum(m.signerSet, isAdopted) {
 		// The epoch is needed now: only its certificate shows which earlier votes took effect.
 		m.restart, m.dueAt = restartState{isFinished: true, epoch: m.epoch, round: m.round.number, sequence: state.sequence}, m.now
 		return

@@ -34,10 +34,22 @@ func isAlone(state *ledger.State, self signing.PublicKey) bool {
 	return slices.Equal(state.Voters, membership.VoterSet{self}) && len(state.Members.Witnesses) == 0
 }
 
-// waitForOtherVoters is the restore delay, and returns the error of ctx. A voter that is alone cannot tell a snapshot of
+// waitUntilClosed is false if ctx has ended.
+func waitUntilClosed(ctx context.Context, channel <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+	case <-channel:
+	}
+	return ctx.Err() == nil
+}
+
+// waitForOtherVoters waits for [Config.Ready] and the restore delay, and returns the error of ctx. A voter that is alone cannot tell a snapshot of
 // its machine from a restart, and learns of later voters only when they dial it. The archive can have gained those only
 // since it is last known to have run, so it waits for as long, up to half an epoch interval, or until it has a later epoch.
 func waitForOtherVoters(ctx context.Context, config Config, startedAt time.Time) error {
+	if !waitUntilClosed(ctx, config.Ready) {
+		return ctx.Err()
+	}
 	state := config.Ledger.Current()
 	if !isAlone(state, config.Key.Public()) || state.Header.Epoch%membership.EpochsPerGeneration == 0 {
 		return nil

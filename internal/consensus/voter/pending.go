@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,7 +121,9 @@ func (s *Service) removeCertifiedChanges(newestEpoch uint64) {
 }
 
 func (s *Service) isRejected(entry *poolEntry) bool {
-	rejection, ok := errors.AsType[*changeset.Rejection](s.checkChange(entry.change))
+	// The full check of a publication may take seconds, and this is the event loop.
+	_, err := s.config.Ledger.ScreenChange(entry.change)
+	rejection, ok := errors.AsType[*changeset.Rejection](cmp.Or(err, s.refusals.checkChange(s.parent.Members, entry.change)))
 	return (ok && rejection.Code != changeset.CodeDeferred) || s.hasStaleQuorumCheck(entry) || s.isAbandoned(entry)
 }
 

@@ -73,6 +73,8 @@ type Config struct {
 	// Ready is closed once the ledger has the newest epoch that peers can prove. Until then the
 	// service neither votes nor judges a change.
 	Ready <-chan struct{}
+	// CaughtUp is closed with Ready or earlier, and starts the queries of Restart. The default is Ready.
+	CaughtUp <-chan struct{}
 	// Anchor names the last lock, and an epoch that the ledger must reach. The default is that of a new key, in memory.
 	Anchor   *anchor.Store
 	Observer Observer
@@ -123,6 +125,9 @@ func (c Config) withDefaults() Config {
 		ready := make(chan struct{})
 		close(ready)
 		c.Ready = ready
+	}
+	if c.CaughtUp == nil {
+		c.CaughtUp = c.Ready
 	}
 	if c.NotifyEpoch == nil {
 		c.NotifyEpoch = func(signing.PublicKey, uint64) {}
@@ -201,6 +206,8 @@ type Service struct {
 	// unsaved and unsavedAnchor could not be synced. Nothing is sent while one is set.
 	unsaved       *epoch.State
 	unsavedAnchor *epoch.Anchor
+	// starting is closed when the server may vote, and nil once the event loop has seen that.
+	starting chan struct{}
 	// restartEpoch is the last argument of [Observer.OnRestart].
 	restartEpoch uint64
 	// parent is the certified epoch that the machine builds on.
@@ -241,7 +248,7 @@ func New(config Config) (*Service, error) {
 		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},
 		RoundTimeout: config.Policy.RoundTimeout, EpochInterval: config.Policy.EpochInterval,
 		IsDisconnected: func(voter signing.PublicKey) bool { return !config.Network.IsReachable(voter) },
-		IsReplicating:  s.replicator.isEnabled,
+		IsReplicating:  s.replicator.isEnabled, IsStarting: func() bool { return s.starting != nil },
 	}, loaded)
 	s.registerHandlers()
 	return s, nil
@@ -253,16 +260,17 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.detector.stop()
 	defer close(s.stopped)
 	s.workers.Go(func() { resendAnchorCertificate(ctx, s.config) })
-	select {
-	case <-ctx.Done():
+	starting := make(chan struct{})
+	s.starting = starting
+	s.workers.Go(func() {
+		if waitForOtherVoters(ctx, s.config, s.startedAt) == nil {
+			close(starting)
+		}
+	})
+	// A voter that is alone may be a restored machine, so it answers no query before the restore delay.
+	if !waitUntilClosed(ctx, s.config.CaughtUp) || (isAlone(s.config.Ledger.Current(), s.key) && !waitUntilClosed(ctx, starting)) {
 		return nil
-	case <-s.config.Ready:
 	}
-	if waitForOtherVoters(ctx, s.config, s.startedAt) != nil {
-		return nil
-	}
-	s.workers.Go(func() { s.claimVotes(ctx) })
-	s.workers.Go(func() { (&witnessSelector{service: s}).run(ctx) })
 	s.workers.Go(func() { s.watchDisk(ctx) })
 	s.workers.Go(func() { s.replicator.queryVoters(ctx) })
 	s.workers.Go(func() { s.replicator.forwardChanges(ctx) })
@@ -280,7 +288,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.loopSequence.Add(1)
 		select {
 		case <-ctx.Done():
-			if isAlone(s.parent, s.key) {
+			if isAlone(s.parent, s.key) && s.starting == nil {
 				s.config.Anchor.RecordStop(time.Now())
 			}
 			return nil
@@ -289,6 +297,10 @@ func (s *Service) Run(ctx context.Context) error {
 			event = func() { s.addLocalEntry(entry) }
 		case <-ledgerChanged:
 			event = s.followLedger
+		case <-s.starting:
+			s.starting, event = nil, performTick
+			s.workers.Go(func() { s.claimVotes(ctx) })
+			s.workers.Go(func() { (&witnessSelector{service: s}).run(ctx) })
 		case <-s.detector.suspicions:
 			event = performTick
 		case <-s.replicator.progress:

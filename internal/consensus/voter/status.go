@@ -56,6 +56,9 @@ func (b *statusBoard) handlePosition(context.Context, signing.PublicKey, []byte)
 }
 
 func (s *Service) publishStatus() {
+	if s.starting != nil {
+		return
+	}
 	position := s.machine.Position()
 	status := Status{
 		Epoch: position.Epoch, Round: position.Round, Phase: s.machine.Status().Phase,

@@ -218,7 +218,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 	s.Voter, err = voter.New(voter.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
-		CheckHistory: s.Catchup.CheckHalted, Ready: s.Catchup.Ready(), Anchor: n.anchor,
+		CheckHistory: s.Catchup.CheckHalted, Ready: s.Catchup.Ready(), CaughtUp: s.Catchup.CaughtUp(), Anchor: n.anchor,
 		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict, LoadEvidence: s.Gossip.Evidence,
 		Observer:     s.Certifier.Signer,
