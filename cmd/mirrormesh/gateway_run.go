@@ -51,9 +51,8 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 	}
 	routes := p.newHealthRoutes()
 	routes.Handle("/", statusrelay.New(serverURLs))
-	archiveCatalog := catalog.NewClient(archive)
 	settings := gateway.Config{
-		Config:   verified.Config{Catalog: archiveCatalog, Cache: configureGatewayCache(options.cacheSize), Logger: logger, Metrics: p.metrics},
+		Config:   verified.Config{Catalog: catalog.NewClient(archive), Cache: configureGatewayCache(options.cacheSize), Logger: logger, Metrics: p.metrics},
 		Fallback: routes, TLS: certificates.TLS, TrustedProxies: trustedProxies,
 	}
 	if options.redirects {
@@ -65,7 +64,6 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 			Archive: archive, Regions: regions, Logger: logger, Metrics: p.metrics, Guard: guard, RequiresHTTPS: certificates.TLS != nil,
 		})
 		settings.Selector = p.selector
-		archiveCatalog.UsesCache = true
 		routes.HandleFunc("GET /archive.json", p.selector.ServeArchiveFile)
 	}
 	p.server, err = gateway.New(settings)

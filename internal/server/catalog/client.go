@@ -23,10 +23,7 @@ import (
 
 // Client is a lookup.Catalog and a lookup.HolderReader that trusts no server.
 type Client struct {
-	// UsesCache makes Resolve answer from the cache while a freshness certificate covers it. That saves a round
-	// trip, and shows a change only once its command has returned. Without it, each request asks a server.
-	UsesCache bool
-	client    *client.Client
+	client *client.Client
 
 	// auditedSlot guards audited and auditedAt.
 	auditedSlot chan struct{}
@@ -39,7 +36,7 @@ func NewClient(archive *client.Client) *Client {
 	return &Client{client: archive, auditedSlot: make(chan struct{}, 1)}
 }
 
-// Resolve implements lookup.Catalog.
+// Resolve implements lookup.Catalog. It answers from the cache while a freshness certificate covers that.
 func (c *Client) Resolve(ctx context.Context, reference lookup.Reference) (lookup.File, error) {
 	c.client.DiscoverServers()
 	text, epoch := reference.Path, reference.Epoch
@@ -56,11 +53,7 @@ func (c *Client) Resolve(ctx context.Context, reference lookup.Reference) (looku
 	case epoch == lookup.LatestEpoch:
 		epoch = 0
 	}
-	resolve := c.client.Resolve
-	if c.UsesCache {
-		resolve = c.client.ResolveCached
-	}
-	file, err := resolve(ctx, text, epoch)
+	file, err := c.client.ResolveCached(ctx, text, epoch)
 	if err == nil && file.RetiredEpoch != 0 {
 		err = &client.RetiredError{File: file}
 	}

@@ -10,9 +10,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -32,29 +34,31 @@ import (
 const (
 	minPieceLength = 1 << 20
 	maxPieceCount  = 2048
-	// maxPieceJobs is the number of files whose pieces are hashed at one time.
+	// maxHashedBytes is the largest file whose pieces are hashed without ?pieces=all. It takes about a second to fetch.
+	maxHashedBytes = 32 << 20
+	// maxPieceJobs is the number of files whose pieces are hashed at one time, for each side of that limit.
 	maxPieceJobs = 4
 	// pieceJobTimeout bounds the wait for one of those slots.
 	pieceJobTimeout = 30 * time.Second
 	// pieceCacheEntries bounds the cached piece hashes to 8 MiB.
 	pieceCacheEntries = 128
 	pieceFormat       = "      <hash>%s</hash>\n"
-	metalinkTrailer   = "    </pieces>\n  </file>\n</metalink>\n"
+	metalinkTrailer   = "  </file>\n</metalink>\n"
 )
 
 // Handler limits and remembers the work of hashing pieces. Metalink needs
 // the plain SHA-256 of each piece, which only a verified read can supply.
 type Handler struct {
-	Catalog    lookup.Catalog
-	Reader     *verified.Reader
-	jobSlots   chan struct{}
-	pieceCache *lru.Cache[content.ID, []signing.Hash]
+	Catalog                      lookup.Catalog
+	Reader                       *verified.Reader
+	smallJobSlots, largeJobSlots chan struct{}
+	pieceCache                   *lru.Cache[content.ID, []signing.Hash]
 }
 
 // New returns a Handler.
 func New(catalog lookup.Catalog, reader *verified.Reader) *Handler {
 	cache, _ := lru.New[content.ID, []signing.Hash](pieceCacheEntries) // It fails only for a size below 1.
-	return &Handler{Catalog: catalog, Reader: reader, jobSlots: make(chan struct{}, maxPieceJobs), pieceCache: cache}
+	return &Handler{Catalog: catalog, Reader: reader, smallJobSlots: make(chan struct{}, maxPieceJobs), largeJobSlots: make(chan struct{}, maxPieceJobs), pieceCache: cache}
 }
 
 func computePieceLength(size int64) int64 {
@@ -65,9 +69,8 @@ func computePieceLength(size int64) int64 {
 	return length
 }
 
-// Serve sends an RFC 5854 document. Piece hashes let aria2 recover from
-// a lying mirror. They are sent as they are computed, so that a large file does
-// not cause a timeout.
+// Serve sends an RFC 5854 document. The file's hash lets aria2 detect a lying mirror, and piece hashes
+// let it recover. They need a read of the whole file, and are sent as they are computed.
 func (h *Handler) Serve(r *plain.Request, rawPath string) error {
 	epoch, err := plain.ParseEpochQuery(r.RawQuery)
 	if err != nil {
@@ -104,7 +107,13 @@ func (h *Handler) Serve(r *plain.Request, rawPath string) error {
 
 	pieceLength := computePieceLength(file.Object.Size)
 	pieceCount := max((file.Object.Size+pieceLength-1)/pieceLength, 1)
-	header := formatMetalinkHeader(file, mirrors, pieceLength)
+	header, trailer := formatMetalinkHeader(file, mirrors), metalinkTrailer
+	if query, _ := url.ParseQuery(r.RawQuery); file.Object.Size <= maxHashedBytes || query.Get("pieces") == "all" { // A malformed parameter is ignored.
+		header += fmt.Sprintf("    <pieces length=\"%d\" type=\"sha-256\">\n", pieceLength)
+		trailer = "    </pieces>\n" + trailer
+	} else {
+		pieceCount = 0
+	}
 	if r.AnswerPreconditions() {
 		return nil
 	}
@@ -112,32 +121,33 @@ func (h *Handler) Serve(r *plain.Request, rawPath string) error {
 		r.AddContentType("application/metalink4+xml")
 		r.AddHeader("Cache-Control", plain.CacheControl)
 		pieceLineLength := int64(len(fmt.Sprintf(pieceFormat, signing.Hash{})))
-		r.WriteHeader(http.StatusOK, int64(len(header)+len(metalinkTrailer))+pieceCount*pieceLineLength)
+		r.WriteHeader(http.StatusOK, int64(len(header)+len(trailer))+pieceCount*pieceLineLength)
 	}}
 	if r.IsHead {
 		body.Begin()
 		return nil
 	}
 	body.Preamble = header
-	err = h.visitPieces(r.Context, file, pieceLength, func(piece signing.Hash) error {
-		_, err := fmt.Fprintf(body, pieceFormat, piece)
-		return err
-	})
+	if pieceCount > 0 {
+		err = h.visitPieces(r.Context, file, pieceLength, func(piece signing.Hash) error {
+			_, err := fmt.Fprintf(body, pieceFormat, piece)
+			return err
+		})
+	}
 	if err == nil {
-		_, err = io.WriteString(body, metalinkTrailer)
+		_, err = io.WriteString(body, trailer)
 	}
 	return body.Finish(err)
 }
 
 // formatMetalinkHeader lists hash URLs, which never return other bytes than the file's.
-func formatMetalinkHeader(file lookup.File, mirrors []download.Mirror, pieceLength int64) string {
+func formatMetalinkHeader(file lookup.File, mirrors []download.Mirror) string {
 	var header strings.Builder
 	fmt.Fprintf(&header, "%s<metalink xmlns=\"urn:ietf:params:xml:ns:metalink\">\n  <file name=\"%s\">\n", xml.Header, plain.EscapeXML(strings.Map(replaceControlCharacter, path.Base(file.Path))))
 	fmt.Fprintf(&header, "    <size>%d</size>\n    <hash type=\"sha-256\">%s</hash>\n", file.Object.Size, file.Object.SHA256)
 	for rank, mirror := range mirrors {
 		fmt.Fprintf(&header, "    <url priority=\"%d\">%s</url>\n", rank+1, plain.EscapeXML(plain.FormatHashURL(mirror, file)))
 	}
-	fmt.Fprintf(&header, "    <pieces length=\"%d\" type=\"sha-256\">\n", pieceLength)
 	return header.String()
 }
 
@@ -162,8 +172,12 @@ func (h *Handler) visitPieces(ctx context.Context, file lookup.File, pieceLength
 		}
 		return nil
 	}
+	jobSlots := h.smallJobSlots
+	if file.Object.Size > maxHashedBytes {
+		jobSlots = h.largeJobSlots
+	}
 	select {
-	case h.jobSlots <- struct{}{}:
+	case jobSlots <- struct{}{}:
 	case <-time.After(pieceJobTimeout):
 		return publicerror.Errorf("busy: the pieces of %d other files are being hashed", maxPieceJobs)
 	case <-ctx.Done():
@@ -176,7 +190,7 @@ func (h *Handler) visitPieces(ctx context.Context, file lookup.File, pieceLength
 	var job errgroup.Group
 	job.Go(func() error {
 		defer close(pieces)
-		defer func() { <-h.jobSlots }()
+		defer func() { <-jobSlots }()
 		return h.hashPieces(ctx, file, pieceLength, pieces)
 	})
 	for piece := range pieces {
@@ -191,14 +205,18 @@ func (h *Handler) visitPieces(ctx context.Context, file lookup.File, pieceLength
 
 // hashPieces sends the SHA-256 of each piece of file to output, and caches them all.
 func (h *Handler) hashPieces(ctx context.Context, file lookup.File, pieceLength int64, output chan<- signing.Hash) error {
+	reader, writer := io.Pipe()
+	var read sync.WaitGroup
+	defer read.Wait()
+	defer reader.CloseWithError(nil)
+	read.Go(func() {
+		writer.CloseWithError(h.Reader.CopyRange(ctx, file, content.Span{Length: file.Object.Size}, writer))
+	})
 	var pieces []signing.Hash
 	for offset := int64(0); offset < file.Object.Size; offset += pieceLength {
 		hasher := sha256.New()
-		if err := cmp.Or(ctx.Err(), h.Reader.CheckWithdrawn(file)); err != nil {
-			return err
-		}
-		if err := h.Reader.CopyRange(ctx, file, content.Span{Offset: offset, Length: min(pieceLength, file.Object.Size-offset)}, hasher); err != nil {
-			return err
+		if _, err := io.CopyN(hasher, reader, min(pieceLength, file.Object.Size-offset)); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
 		}
 		pieces = append(pieces, signing.Hash(hasher.Sum(nil)))
 		output <- pieces[len(pieces)-1]

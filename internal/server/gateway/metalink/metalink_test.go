@@ -1,19 +1,30 @@
 package metalink_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/xml"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/metalink"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 func TestMetalinkNameHasNoControlCharacter(t *testing.T) {
@@ -80,6 +91,53 @@ func TestStalledMetalinkReadersHoldNoSlot(t *testing.T) {
 		}()
 		if err := <-started; err != nil {
 			t.Fatalf("reader %d got no piece: %v", index, err)
+		}
+	}
+}
+
+func TestMetalinkOfALargeFileNeedsNoRead(t *testing.T) {
+	catalog := gatewaytest.NewCatalog()
+	server := gatewaytest.StartServer(t, catalog)
+	catalog.Commit("f", []byte("no holder has this file"))
+	file := catalog.EditFile("f", func(file *lookup.File) { file.Object.Size = 100e9 })
+	actual := server.Fetch("GET", "/metalink/f")
+	if err := xml.Unmarshal(actual.Body, new(struct{})); err != nil || actual.Status != http.StatusOK || !strings.Contains(string(actual.Body), file.Object.SHA256.String()) {
+		t.Errorf("status=%d body=%q error=%v, expected a document with the file's hash", actual.Status, actual.Body, err)
+	}
+}
+
+func TestAria2RejectsTheWrongBytesOfALargeFile(t *testing.T) {
+	testprogram.Require(t, "aria2c")
+	catalog, data := gatewaytest.NewCatalog(), gatewaytest.GenerateData(33<<20)
+	server := gatewaytest.StartServer(t, catalog)
+	gatewaytest.Publish(catalog, "f", data, server)
+	var isLying atomic.Bool
+	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		served := data
+		if isLying.Load() {
+			served = append([]byte{^data[0]}, data[1:]...)
+		}
+		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(served))
+	}))
+	defer mirror.Close()
+	catalog.Holders = []download.Mirror{{URL: mirror.URL, Verified: true}}
+	for _, test := range []struct {
+		query   string
+		isLying bool
+	}{{"", false}, {"", true}, {"?pieces=all", false}, {"?pieces=all", true}} {
+		isLying.Store(test.isLying)
+		document := server.Fetch("GET", "/metalink/f"+test.query).Body
+		if pieceCount := bytes.Count(document, []byte("<hash>")); (pieceCount == 33) != (test.query != "") {
+			t.Errorf("query=%q: pieceCount=%d, expected 33 only on request", test.query, pieceCount)
+		}
+		// Only the loopback mirror remains.
+		document = regexp.MustCompile(`.*`+gatewaytest.Address+`.*`).ReplaceAll(document, nil)
+		command := exec.CommandContext(t.Context(), "aria2c", "--check-integrity", "--max-tries=1", "--metalink-file=-")
+		command.Dir, command.Env, command.Stdin = t.TempDir(), testprogram.BuildClientVariables(t), bytes.NewReader(document)
+		output, err := command.CombinedOutput()
+		actual, _ := os.ReadFile(filepath.Join(command.Dir, "f")) // A missing file differs too.
+		if (err != nil) != test.isLying || (err == nil && !bytes.Equal(actual, data)) {
+			t.Errorf("%+v: error=%v output=%s", test, err, output)
 		}
 	}
 }
