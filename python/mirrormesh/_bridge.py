@@ -25,7 +25,7 @@ from mirrormesh._response import Response, receive_bytes
 from mirrormesh.errors import ArchiveError, UnavailableError
 
 MAX_IDLE_CONNECTION_COUNT = 64
-MAX_REQUEST_BYTES = 64 << 10
+MAX_REQUEST_BYTES = 256 << 20
 EXIT_TIMEOUT_SECONDS = 10
 
 _connections: weakref.WeakSet[socket.socket] = weakref.WeakSet()
@@ -73,7 +73,7 @@ class Bridge:
         request_id = secrets.randbits(63)
         line = json.dumps({**request, "id": request_id}, ensure_ascii=False).encode() + b"\n"
         if len(line) > MAX_REQUEST_BYTES:
-            raise ValueError(f"the path is too long: request_bytes={len(line)} exceeds limit={MAX_REQUEST_BYTES}")
+            raise ValueError(f"too many paths: request_bytes={len(line)} exceeds limit={MAX_REQUEST_BYTES}")
         with ExitStack() as on_failure:
             try:
                 connection = on_failure.enter_context(self._idle_connections.pop())

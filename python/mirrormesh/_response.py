@@ -4,7 +4,7 @@ import io
 import json
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from mirrormesh.errors import ERROR_TYPES_BY_EXIT_CODE, ArchiveError, UnavailableError
@@ -12,6 +12,8 @@ from mirrormesh.errors import ERROR_TYPES_BY_EXIT_CODE, ArchiveError, Unavailabl
 FRAME_HEADER = struct.Struct(">cQQ")
 SIZE_FRAME = b"S"
 DATA_FRAME = b"D"
+ABSENCE_RECORD = b"A"
+RECORD_BUFFER_BYTES = 256 << 10
 
 
 def receive_into(connection: socket.socket, buffer: memoryview) -> None:
@@ -60,25 +62,36 @@ class Response:
         with output.getbuffer() as buffer:
             offset = 0
             while offset < length:
-                if not self._wait_for_data():
+                with buffer[offset:] as destination:
+                    byte_count = self.read_into(destination)
+                if byte_count == 0:
                     raise ArchiveError(f"the response ended at offset={offset}, before length={length}")
-                byte_count = min(self._remaining_frame_bytes, length - offset)
-                with buffer[offset : offset + byte_count] as destination:
-                    receive_into(self._connection, destination)
-                self._remaining_frame_bytes -= byte_count
                 offset += byte_count
         self._remaining_bytes -= length
         if self._remaining_bytes == 0:
             self._wait_for_data()  # Receives the status.
         return output.getvalue()
 
+    def read_into(self, buffer: memoryview) -> int:
+        """Receive data of one frame into buffer, and return its length, which is 0 only at the end."""
+        self._wait_for_data()
+        byte_count = min(self._remaining_frame_bytes, len(buffer))
+        with buffer[:byte_count] as destination:
+            receive_into(self._connection, destination)
+        self._remaining_frame_bytes -= byte_count
+        return byte_count
+
     def read_records(self) -> list[dict[str, Any]]:
         """Return the whole response, which is JSON Lines."""
-        data = bytearray()
-        while self._wait_for_data():
-            data += receive_bytes(self._connection, self._remaining_frame_bytes)
-            self._remaining_frame_bytes = 0
-        return [json.loads(line) for line in data.splitlines()]
+        records: list[dict[str, Any]] = json.loads(b"[%b]" % b",".join(_ResponseStream(self).readall().splitlines()))
+        return records
+
+    def iterate_path_records(self) -> Iterator[tuple[bytes, int, bytes]]:
+        """Yield the kind, the index of the path and the payload of each record of a response to many paths."""
+        read = io.BufferedReader(_ResponseStream(self), RECORD_BUFFER_BYTES).read
+        while header := read(FRAME_HEADER.size):
+            kind, index, length = FRAME_HEADER.unpack(header)
+            yield kind, index, read(length)
 
     def close(self) -> None:
         """Cancel the request unless it is complete."""
@@ -102,3 +115,17 @@ class Response:
                 if status["code"] != 0:
                     raise ERROR_TYPES_BY_EXIT_CODE.get(status["code"], ArchiveError)(status["message"])
         return not self._is_complete
+
+
+class _ResponseStream(io.RawIOBase):
+    """The data of a response. Its end is that of a successful response."""
+
+    def __init__(self, response: Response) -> None:
+        self._response = response
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        with memoryview(buffer) as view:
+            return self._response.read_into(view)

@@ -6,7 +6,6 @@ import os
 import posixpath
 import sys
 import warnings
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from datetime import datetime, timedelta, timezone
 from functools import partial
@@ -22,15 +21,20 @@ from mirrormesh._cache_guards import install_cache_guards
 from mirrormesh._chained_url import get_chained_options
 from mirrormesh._file import ArchiveFile
 from mirrormesh._output import open_output
-from mirrormesh._response import Response
+from mirrormesh._response import ABSENCE_RECORD, Response
 from mirrormesh._xarray_guard import install_xarray_guard
 from mirrormesh.errors import RetiredError
 
-MAX_CONCURRENT_READ_COUNT = 32
 MAX_CACHED_ENTRY_COUNT = 50_000
 
 Entry = dict[str, Any]
 Offsets = list[int | None] | int | None
+
+
+def _convert_offsets(offsets: Offsets, path_count: int) -> list[int | None]:
+    """Return one offset for each path. JSON cannot encode NumPy's integers."""
+    offsets = offsets if isinstance(offsets, list) else [offsets] * path_count
+    return [None if offset is None else operator.index(offset) for offset in offsets]
 
 
 class _DefaultSelection(dict[str, Any]):
@@ -126,7 +130,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             warnings.warn(message, stacklevel=4)
         return int(newest["epoch"])
 
-    def _send_request(self, operation: str, path: str, offset: int = 0, length: int = 0) -> Response:
+    def _send_request(self, operation: str, path: str, offset: int = 0, length: int = 0, **lists: Any) -> Response:
         return self._session.send_request(
             operation=operation,
             epoch=self._epoch,
@@ -134,6 +138,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             path=self._strip_protocol(path),
             offset=operator.index(offset),  # JSON cannot encode NumPy's integers.
             length=operator.index(length),
+            **lists,
         )
 
     def _fetch_entries(self, operation: str, path: str) -> list[Entry]:
@@ -311,26 +316,28 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         on_error applies only to absent files. Other errors are always raised, because callers such
         as fsspec's mapper treat a returned or omitted error as an absent key.
         """
-
-        def read_range(path: str, start: int | None, end: int | None) -> bytes | FileNotFoundError:
-            try:
-                return self.cat_file(path, start, end)
-            except FileNotFoundError as error:
+        paths = self._strip_protocol(list(paths))
+        bounds = {"starts": _convert_offsets(starts, len(paths)), "ends": _convert_offsets(ends, len(paths))}
+        parts: list[list[bytes]] = [[] for _ in paths]
+        absences: dict[int, FileNotFoundError] = {}
+        with closing(self._send_request("read_many", "", 0, 0, paths=paths, **bounds)) as response:
+            for kind, index, payload in response.iterate_path_records():
+                if kind != ABSENCE_RECORD:
+                    parts[index].append(payload)
+                    continue
+                absences[index] = FileNotFoundError(payload.decode())
                 if on_error == "raise":
-                    raise
-                return error
-
-        starts = starts if isinstance(starts, list) else [starts] * len(paths)
-        ends = ends if isinstance(ends, list) else [ends] * len(paths)
-        ranges = list(zip(paths, starts, ends, strict=True))
-        with ThreadPoolExecutor(MAX_CONCURRENT_READ_COUNT) as executor:
-            return list(executor.map(lambda arguments: read_range(*arguments), ranges))
+                    raise absences[index]
+        parts.reverse()  # Each list is freed once it is joined.
+        contents = [b"".join(parts.pop()) for _ in paths]
+        return [absences.get(index, content) for index, content in enumerate(contents)]
 
     def cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", **kwargs: Any) -> Any:
         """Read one file, or several concurrently. on_error is as in cat_ranges, or "omit"."""
         paths = self.expand_path(path, recursive=recursive)
         if recursive:
-            paths = [name for name in paths if not self.isdir(name)]
+            directories = {name.rpartition("/")[0] for name in paths}  # No directory is empty.
+            paths = [name for name in paths if name not in directories]
         if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
             return self.cat_file(path, **kwargs)
         results = self.cat_ranges(paths, kwargs.get("start"), kwargs.get("end"), on_error=on_error)

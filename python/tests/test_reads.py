@@ -91,6 +91,21 @@ class ReadTest(unittest.TestCase):
             for start, end in itertools.product([None, 0, 3, numpy.int64(5), 8, 20, -2, -20], repeat=2):
                 self.assertEqual(self.fs.cat_file(path, start, end), content[start:end], f"{path=} {start=} {end=}")
 
+    def test_many_ranges_equal_slices(self) -> None:
+        contents = {"data/names/100%.txt": b"100%.txt", "data/empty": b"", "/data/large.bin": LARGE_CONTENT}
+        offsets: list[Any] = [None, 0, numpy.int64(5), 8, -2, -20]
+        ranges = list(itertools.product([*contents, "data", "data/absent", "data/zz"], offsets, offsets))
+        results = self.fs.cat_ranges(*map(list, zip(*ranges, strict=True)))
+        for (path, start, end), actual in zip(ranges, results, strict=True):
+            is_expected = actual == contents[path][start:end] if path in contents else type(actual) is FileNotFoundError
+            self.assertTrue(is_expected, f"{path=} {start=} {end=}")
+        expected = {f"data/names/{name}": name.encode() for name in SPECIAL_NAMES}
+        self.assertEqual(self.fs.cat("data/names", recursive=True), expected)
+        self.assertEqual(self.fs.cat_ranges([], [], []), [])
+        for paths in (["data/empty", ""], ["data/../empty"]):
+            self.assertRaises(ValueError, self.fs.cat_ranges, paths, 0, None)
+        self.assertRaisesRegex(ValueError, "pathCount=1", self.fs.cat_ranges, ["data/empty"], [0, 0], None)
+
     def test_file_reads_and_seeks(self) -> None:
         generator = random.Random(2)
         with self.fs.open("data/large.bin") as file:

@@ -23,13 +23,20 @@ type request struct {
 	// Offset and Length are those of [client.Range].
 	Offset int64 `json:"offset"`
 	Length int64 `json:"length"`
+	// Paths takes the place of Path in an operation on many files. The other lists have one element for each.
+	Paths []string `json:"paths"`
+	// Starts and Ends are the bounds of Python slices.
+	Starts []*int64 `json:"starts"`
+	Ends   []*int64 `json:"ends"`
 }
 
 // hashReferencePattern matches a path that the client would parse as a hash without a leading slash.
 var hashReferencePattern = regexp.MustCompile(`^(blake3|sha256):[^/]*$`)
 
-func (r request) formatReference() string {
-	return hashReferencePattern.ReplaceAllString(r.Path, "/$0")
+func formatReference(path string) string { return hashReferencePattern.ReplaceAllString(path, "/$0") }
+
+func (r request) convertMiss(err error) error {
+	return client.Epoch{Number: r.Epoch, IsUnconfirmed: r.IsUnconfirmed}.ConvertMiss(err)
 }
 
 // entry describes a file or a directory, with the keys that fsspec defines.
@@ -66,13 +73,15 @@ func (s Server) runRequest(ctx context.Context, r request, output responseWriter
 	if err := s.requireEpoch(ctx, r.Epoch); err != nil {
 		return err
 	}
-	return client.Epoch{Number: r.Epoch, IsUnconfirmed: r.IsUnconfirmed}.ConvertMiss(s.runOperation(ctx, r, output, encoder))
+	return r.convertMiss(s.runOperation(ctx, r, output, encoder))
 }
 
 func (s Server) runOperation(ctx context.Context, r request, output responseWriter, encoder *json.Encoder) error {
 	switch r.Operation {
 	case "read":
 		return s.readFile(ctx, r, output)
+	case "read_many":
+		return s.readRanges(ctx, r, output)
 	case "stat":
 		return s.describePath(ctx, r, encoder)
 	case "date":
@@ -111,7 +120,7 @@ func (s Server) readFile(ctx context.Context, r request, output responseWriter) 
 		_, length, err := options.Range.Clamp(file.Size)
 		return 0, errors.Join(err, output.writeSize(length))
 	}
-	result, err := s.Archive.Read(ctx, r.formatReference(), options, output)
+	result, err := s.Archive.Read(ctx, formatReference(r.Path), options, output)
 	if errors.Is(err, client.ErrInvalidArgument) && result.File.Path != "" && r.Offset >= result.File.Size {
 		return nil // As for a local file, a read past the end returns no bytes.
 	}
@@ -122,7 +131,7 @@ func (s Server) describePath(ctx context.Context, r request, encoder *json.Encod
 	if r.Path == "" {
 		return encoder.Encode(newDirectoryEntry(""))
 	}
-	file, resolveErr := s.Archive.Resolve(ctx, r.formatReference(), r.Epoch)
+	file, resolveErr := s.Archive.Resolve(ctx, formatReference(r.Path), r.Epoch)
 	if resolveErr == nil {
 		return encoder.Encode(newFileEntry(file))
 	}
@@ -141,7 +150,7 @@ func (s Server) describePath(ctx context.Context, r request, encoder *json.Encod
 }
 
 func (s Server) describeDate(ctx context.Context, r request, encoder *json.Encoder) error {
-	file, err := s.Archive.Resolve(ctx, r.formatReference(), r.Epoch)
+	file, err := s.Archive.Resolve(ctx, formatReference(r.Path), r.Epoch)
 	if err != nil {
 		return err
 	}

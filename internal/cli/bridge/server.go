@@ -22,7 +22,7 @@ import (
 
 const (
 	handshakeTimeout = 30 * time.Second
-	maxRequestBytes  = 64 << 10
+	maxRequestBytes  = 256 << 20
 	minFrameBytes    = 128 << 10
 )
 

@@ -1,0 +1,144 @@
+package bridge
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+)
+
+// The data of a response to many paths is a sequence of records. Each is one of these kinds, the index of
+// its path and a length, both big-endian 64-bit, and a payload of that length.
+const (
+	// bytesRecord continues the bytes of a range.
+	bytesRecord = 'B'
+	// absenceRecord has the message for a path that the epoch lacks.
+	absenceRecord = 'A'
+)
+
+// recordOutput is safe for concurrent use.
+type recordOutput struct {
+	mutex  sync.Mutex
+	output io.Writer
+}
+
+func (o *recordOutput) writeRecord(kind byte, index int, payload []byte) (int, error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	header := binary.BigEndian.AppendUint64([]byte{kind}, uint64(index))
+	if _, err := o.output.Write(binary.BigEndian.AppendUint64(header, uint64(len(payload)))); err != nil {
+		return 0, err
+	}
+	return o.output.Write(payload)
+}
+
+// rangeWriter sends each write as one record.
+type rangeWriter struct {
+	records *recordOutput
+	index   int
+}
+
+func (w rangeWriter) Write(data []byte) (int, error) {
+	return w.records.writeRecord(bytesRecord, w.index, data)
+}
+
+// resolvedPath is the file at an index of request.Paths, unless absence is set.
+type resolvedPath struct {
+	index   int
+	file    client.File
+	absence error
+}
+
+// resolvePaths yields every path of r, from one listing of those paths.
+func (s Server) resolvePaths(ctx context.Context, r request) iter.Seq2[resolvedPath, error] {
+	return func(yield func(resolvedPath, error) bool) {
+		indexesByPath := map[string][]int{}
+		for index, path := range r.Paths {
+			indexesByPath[path] = append(indexesByPath[path], index)
+		}
+		paths := slices.Sorted(maps.Keys(indexesByPath))
+		// yieldNext yields paths[0] as file if it is that. Otherwise a lookup, in the listing's pages, finds the cause.
+		yieldNext := func(file client.File) bool {
+			var err error
+			if file.Path == "" || file.Path != paths[0] {
+				file, err = s.Archive.ResolveCached(ctx, formatReference(paths[0]), r.Epoch)
+			}
+			if err = r.convertMiss(err); err != nil && !errors.Is(err, client.ErrNotFound) {
+				yield(resolvedPath{}, err)
+				return false
+			}
+			for _, index := range indexesByPath[paths[0]] {
+				if !yield(resolvedPath{index, file, err}, nil) {
+					return false
+				}
+			}
+			paths = paths[1:]
+			return true
+		}
+		if len(paths) == 0 || (paths[0] == "" && !yieldNext(client.File{})) { // A selection takes "" for the root.
+			return
+		}
+		snapshot, err := s.Archive.OpenSnapshot(ctx, client.SnapshotOptions{Epoch: r.Epoch})
+		if err != nil {
+			yield(resolvedPath{}, err)
+			return
+		}
+		for file, err := range snapshot.Walk(ctx, client.Selection{Paths: paths}) {
+			if err != nil {
+				yield(resolvedPath{}, err)
+				return
+			}
+			for len(paths) > 0 && paths[0] <= file.Path {
+				if !yieldNext(file) {
+					return
+				}
+			}
+		}
+		for len(paths) > 0 && yieldNext(client.File{}) {
+		}
+	}
+}
+
+// readRanges sends r.Paths[i][r.Starts[i]:r.Ends[i]] for every i, in any order.
+func (s Server) readRanges(ctx context.Context, r request, output io.Writer) error {
+	if len(r.Starts) != len(r.Paths) || len(r.Ends) != len(r.Paths) {
+		return fmt.Errorf("%w: startCount=%d and endCount=%d must equal pathCount=%d", client.ErrInvalidArgument, len(r.Starts), len(r.Ends), len(r.Paths))
+	}
+	records := &recordOutput{output: output}
+	return s.Archive.ReadFiles(ctx, func(yield func(client.FileRequest, error) bool) {
+		s.resolvePaths(ctx, r)(func(next resolvedPath, err error) bool {
+			if next.absence != nil {
+				_, err = records.writeRecord(absenceRecord, next.index, []byte(next.absence.Error()))
+			}
+			if err != nil {
+				return yield(client.FileRequest{}, err)
+			}
+			start, end := clampIndex(r.Starts[next.index], 0, next.file.Size), clampIndex(r.Ends[next.index], next.file.Size, next.file.Size)
+			if start >= end && next.file.RetiredEpoch == 0 {
+				return true
+			}
+			return yield(client.FileRequest{File: next.file, Range: client.Range{Offset: start, Length: end - start}, Receive: func(content io.WriterTo) error {
+				_, err := content.WriteTo(rangeWriter{records, next.index})
+				return err
+			}}, nil)
+		})
+	}, client.ReadFilesOptions{})
+}
+
+// clampIndex returns the offset that index has in a Python slice of size bytes. nil stands for defaultOffset.
+func clampIndex(index *int64, defaultOffset, size int64) int64 {
+	switch {
+	case index == nil:
+		return defaultOffset
+	case *index < 0:
+		return max(size+*index, 0)
+	}
+	return min(*index, size)
+}
