@@ -1,14 +1,19 @@
 package client_test
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
+	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
@@ -86,5 +91,53 @@ func TestDiffReadsOnlyChangedPages(t *testing.T) {
 	}
 	if allBytes := mesh.QueryBytes.Load(); diffBytes*4 > allBytes {
 		t.Errorf("the diff read %d of the manifest's %d bytes, expected less than a quarter", diffBytes, allBytes)
+	}
+}
+
+func TestLongListingHasConcurrentPartsAndSurvivesAServerThatOmitsPages(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 2)
+	files := generateFiles("tree", 5000)
+	mesh.Publish(files)
+	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) { answer.Pages = answer.Pages[:max(len(answer.Pages)-1, 0)] }))
+	// The honest server answers the parts after the first only once two of them are waiting.
+	var partCount atomic.Int64
+	areConcurrent := make(chan struct{})
+	mesh.Servers[1].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		encoded, _ := base64.RawURLEncoding.DecodeString(path.Base(request.URL.Path))
+		if query, err := protocol.ParseQuery(encoded); err == nil && query.Scan != nil && !query.Scan.IsShort {
+			if partCount.Add(1) == 2 {
+				close(areConcurrent)
+			}
+			select {
+			case <-areConcurrent:
+			case <-request.Context().Done():
+			}
+		}
+		honest.ServeHTTP(writer, request)
+	})
+	reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
+	for range reader.Walk(t.Context(), "tree", 0) {
+		break
+	}
+	if actual := mesh.QueryBytes.Load(); actual > 3*protocol.ShortAnswerPageBytes || partCount.Load() > 0 {
+		t.Errorf("the first entry took %d bytes and %d further parts, expected one short answer of each server", actual, partCount.Load())
+	}
+	if actual := listPaths(collectValues(t, reader.Walk(t.Context(), "tree", 0))); !slices.Equal(actual, slices.Sorted(maps.Keys(files))) {
+		t.Errorf("Walk returned %d paths, expected %d in order", len(actual), len(files))
+	}
+}
+
+func TestSubdirectoryThatSpansSeveralPartsIsListedOnce(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 1)
+	files := generateFiles("wide/z", 4000)
+	for index := range 1200 { // These fill the first answer.
+		files[fmt.Sprintf("wide/%05d-%s", index, strings.Repeat("x", 900))] = nil
+	}
+	mesh.Publish(files)
+	children := collectValues(t, openReader(t, mesh, client.Options{}).List(t.Context(), "wide", client.ListOptions{}))
+	if len(children) != 1201 || children[1200].Name != "z/" {
+		t.Errorf("List returned %d children, expected 1200 files and z/", len(children))
 	}
 }

@@ -101,7 +101,8 @@ func (s Server) resolvePaths(ctx context.Context, r request) iter.Seq2[resolvedP
 				}
 			}
 		}
-		for len(paths) > 0 && yieldNext(client.File{}) {
+		for isOpen := true; isOpen && len(paths) > 0; {
+			isOpen = yieldNext(client.File{})
 		}
 	}
 }

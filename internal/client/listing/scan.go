@@ -60,6 +60,7 @@ func ScanManifest(ctx context.Context, c *session.Client, query protocol.Query, 
 		if <-current.done; current.err != nil {
 			return fmt.Errorf("scan %q: %w", prefix, current.err)
 		}
+		c.Pages.AddPages(current.view.Trace.Pages) // The reads of its files need them now, and a distant part arrived long ago.
 		var entries []manifest.Entry
 		query.Scan = &current.scan
 		err := query.RunScan(current.view.Tree(), func(entry manifest.Entry) bool {

@@ -47,7 +47,8 @@ func (p *pageCache) Page(hash signing.Hash) (*manifest.Page, error) {
 	return nil, &manifest.MissingPageError{Hash: hash}
 }
 
-func (p *pageCache) addPages(pages manifest.PageSet) {
+// AddPages makes pages the most recently used.
+func (p *pageCache) AddPages(pages manifest.PageSet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for hash, page := range pages {

@@ -185,9 +185,9 @@ func (c *Client) verifyAnswer(pending *PendingQuery, answer protocol.Answer) (re
 	if query.WithMembership && (answer.Membership == nil || answer.Membership.Root() != result.Header.MembershipRoot) {
 		return nil, nil, fmt.Errorf("the membership does not have root=%s of epoch=%d", result.Header.MembershipRoot, result.Header.Epoch)
 	}
-	c.Pages.addPages(result.Trace.Pages)
+	c.Pages.AddPages(result.Trace.Pages)
 	if query.WithChangedPages && tree.Root != query.Root {
-		c.Pages.addPages(protocol.FindChangedPages(manifest.Tree{Root: tree.Root, Source: pages}, manifest.Tree{Source: pages}))
+		c.Pages.AddPages(protocol.FindChangedPages(manifest.Tree{Root: tree.Root, Source: pages}, manifest.Tree{Source: pages}))
 	}
 	return result, proof, nil
 }
