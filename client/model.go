@@ -41,6 +41,7 @@ type (
 	Tag              = model.Tag
 	VersionState     = model.VersionState
 	Version          = model.Version
+	ContentAt        = model.ContentAt
 	FileRequest      = model.FileRequest
 	ReadFilesOptions = model.ReadFilesOptions
 	SnapshotOptions  = model.SnapshotOptions

@@ -1,6 +1,9 @@
 package model
 
-import "io"
+import (
+	"io"
+	"time"
+)
 
 // SnapshotOptions selects a snapshot. The zero value selects the whole archive in its newest epoch.
 type SnapshotOptions struct {
@@ -38,4 +41,15 @@ type ReadFilesOptions struct {
 	IsOrdered bool
 	// ReceiverCount bounds the concurrent calls of Receive otherwise. The default is 64.
 	ReceiverCount int
+	// OutageTimeout is how long a call that has received bytes keeps trying while no further ones arrive, because
+	// the network is down or every server is. The default is 15 minutes. A negative value means no repetition.
+	OutageTimeout time.Duration
+}
+
+// ContentAt is implemented by the argument of [FileRequest.Receive]. It is faster than WriteTo on a large file,
+// since no piece waits for an earlier one.
+type ContentAt interface {
+	// WriteToAt writes the verified bytes to their offsets in the file, concurrently and at most 1 GiB apart. It
+	// returns the length of the range's complete prefix. After an error, later parts may have been written too.
+	WriteToAt(output io.WriterAt) (prefixBytes int64, err error)
 }

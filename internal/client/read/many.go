@@ -1,91 +1,113 @@
 package read
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"iter"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
-	// maxBufferedBytes bounds the files of one call that are requested and not yet received.
-	maxBufferedBytes     = 64 << 20
-	maxRequestCount      = 1024
+	// maxPendingCount bounds the files of one call that are requested and not yet received.
+	maxPendingCount = 16384
+	// maxOrderedBytes bounds the bytes of those files if they are received in order.
+	maxOrderedBytes      = 64 << 20
 	defaultReceiverCount = 64
+	defaultOutageTimeout = 15 * time.Minute
 )
 
-// writerToFunc is the content of a request.
-type writerToFunc func(io.Writer) (int64, error)
-
-func (f writerToFunc) WriteTo(output io.Writer) (int64, error) { return f(output) }
+// fileReader is the state of one call of StreamFiles.
+type fileReader struct {
+	ctx    context.Context
+	client *session.Client
+	queue  *download.Queue
+	// pending has maxOrderedBytes, of which each file takes its cost.
+	pending   *semaphore.Weighted
+	isOrdered bool
+	// Files wait in fetched once they are in memory, and in streamed if they are larger than a piece. Each channel has
+	// its own receivers, since a large file needs the queue, which waits for the others. In order, all use streamed.
+	fetched, streamed chan *fileContent
+}
 
 // StreamFiles implements client.Client.ReadFiles.
 func StreamFiles(ctx context.Context, c *session.Client, requests iter.Seq2[model.FileRequest, error], options model.ReadFilesOptions) error {
 	if options.ReceiverCount < 0 {
 		return fmt.Errorf("%w: receiverCount=%d must not be negative", model.ErrInvalidArgument, options.ReceiverCount)
 	}
-	holderMapDone := c.RequestHolderMap()
-	memory, receivers := semaphore.NewWeighted(maxBufferedBytes), semaphore.NewWeighted(int64(cmp.Or(options.ReceiverCount, defaultReceiverCount)))
-	// Each request may need a connection.
-	minCost := int64(maxBufferedBytes / min(maxRequestCount, 4*descriptors.GetBudget().IdleConnectionCount))
+	receiverCount := cmp.Or(options.ReceiverCount, defaultReceiverCount)
+	if options.IsOrdered {
+		receiverCount = 1
+	}
 	group, ctx := errgroup.WithContext(ctx)
+	r := &fileReader{
+		ctx: ctx, client: c, pending: semaphore.NewWeighted(maxOrderedBytes), isOrdered: receiverCount == 1,
+		queue:   c.Downloader.StartQueue(ctx, download.QueueOptions{OutageTimeout: cmp.Or(options.OutageTimeout, defaultOutageTimeout)}),
+		fetched: make(chan *fileContent, maxPendingCount), streamed: make(chan *fileContent, maxPendingCount),
+	}
+	defer r.queue.Close()
+	finished := make(chan struct{})
+	for index := range receiverCount {
+		files := []chan *fileContent{r.streamed, r.fetched}[index%2]
+		group.Go(func() error { return r.receiveFiles(files, finished) })
+	}
 	group.Go(func() error {
-		var previousDone chan struct{}
-		for request, err := range requests {
-			_, length, _ := request.Range.Clamp(request.File.Size) // The read reports an invalid range.
-			cost := max(min(length, download.PieceSize), minCost)
-			if err != nil {
-				return err
-			} else if err := memory.Acquire(ctx, cost); err != nil {
-				return err
-			}
-			session.WaitForTask(ctx, holderMapDone)
-			turn, done := previousDone, make(chan struct{})
-			previousDone = done
-			group.Go(func() error {
-				defer memory.Release(cost)
-				content := openContent(ctx, c, request, length)
-				if options.IsOrdered && turn != nil {
-					session.WaitForTask(ctx, turn)
-				}
-				if err := receivers.Acquire(ctx, 1); err != nil {
-					return err
-				}
-				defer receivers.Release(1)
-				err := request.Receive(content)
-				if err == nil {
-					close(done)
-				}
-				return err
-			})
+		if err := r.requestFiles(requests); err != nil {
+			return err
 		}
-		return nil
+		defer close(finished)
+		return r.pending.Acquire(ctx, maxOrderedBytes)
 	})
 	return group.Wait()
 }
 
-// openContent returns the content of request, which has length bytes. It first downloads one that fits in a piece.
-func openContent(ctx context.Context, c *session.Client, request model.FileRequest, length int64) io.WriterTo {
-	stream := writerToFunc(func(output io.Writer) (int64, error) {
-		result, err := StreamFile(ctx, c, request.File, model.ReadOptions{Range: request.Range}, output)
-		return result.ByteCount, err
-	})
-	if length > download.PieceSize {
-		return stream
+func (r *fileReader) requestFiles(requests iter.Seq2[model.FileRequest, error]) error {
+	holderMapDone := r.client.RequestHolderMap()
+	for request, err := range requests {
+		if err != nil {
+			return err
+		}
+		file := &fileContent{reader: r, request: request, cost: maxOrderedBytes / maxPendingCount}
+		file.transfer, file.err = newDownloadRequest(request.File, model.ReadOptions{Range: request.Range})
+		isFetched := file.err == nil && file.transfer.Length > 0 && file.transfer.Length <= download.PieceSize
+		if r.isOrdered && isFetched {
+			file.cost, file.arrived = max(file.cost, file.transfer.Length), make(chan struct{})
+		}
+		if err := r.pending.Acquire(r.ctx, file.cost); err != nil {
+			return err
+		}
+		session.WaitForTask(r.ctx, holderMapDone)
+		if isFetched {
+			r.queue.Fetch(file.addSources(), r.isOrdered, file.takeResult)
+		}
+		if r.isOrdered || (file.err == nil && file.transfer.Length > download.PieceSize) {
+			r.streamed <- file
+		} else if !isFetched {
+			r.fetched <- file
+		}
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, length))
-	if _, err := stream(buffer); err != nil {
-		return writerToFunc(func(io.Writer) (int64, error) { return 0, err })
+	return nil
+}
+
+func (r *fileReader) receiveFiles(files <-chan *fileContent, finished <-chan struct{}) error {
+	for {
+		select {
+		case file := <-files:
+			if err := file.receive(); err != nil {
+				return err
+			}
+			r.pending.Release(file.cost)
+		case <-finished:
+			return nil
+		case <-r.ctx.Done():
+			return r.ctx.Err()
+		}
 	}
-	return buffer
 }

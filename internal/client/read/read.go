@@ -73,12 +73,17 @@ func readTarget(ctx context.Context, c *session.Client, target target, options m
 	return readResolved(ctx, c, request, resolved, options, output)
 }
 
+// newPinnedLookup returns the lookup of the version file.
+func newPinnedLookup(file model.File) lookup {
+	if file.Path == "" || file.AddedEpoch == 0 {
+		return lookup{target: target{digest: protocol.Digest{Hash: file.BLAKE3}}, isPinned: true}
+	}
+	return lookup{target: target{path: file.Path}, epoch: file.AddedEpoch, isPinned: true}
+}
+
 // StreamFile implements client.Client.ReadFile.
 func StreamFile(ctx context.Context, c *session.Client, file model.File, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
-	request := lookup{target: target{path: file.Path}, epoch: file.AddedEpoch, isPinned: true}
-	if file.Path == "" || file.AddedEpoch == 0 {
-		request = lookup{target: target{digest: protocol.Digest{Hash: file.BLAKE3}}, isPinned: true}
-	}
+	request := newPinnedLookup(file)
 	if mode := c.Freshness.StartRead(time.Now()); mode != renewal.Expired {
 		if cached, err := findCachedFile(c, request); err == nil && cached.BLAKE3 == file.BLAKE3 {
 			cached.IsUnconfirmed = mode == renewal.Marked

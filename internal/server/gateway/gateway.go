@@ -121,6 +121,7 @@ func listRoutes(verifying *objects.Handler, files *plain.Files) []httpserver.Rou
 	root.IsExact = true
 	return []httpserver.Route{
 		{Prefix: download.ObjectsRoute, Handle: verifying.ServeObject, AdmitsItself: true}, // Its token has to be verified first.
+		{Prefix: download.BatchRoute, Handle: verifying.ServeBatch, AdmitsItself: true, IsExact: true},
 		{Prefix: protocol.SmallQueryRoute, Handle: verifying.ServeQuery},
 		newPlainRoute("/files/", paths.serveLatestPath),
 		newPlainRoute("/blake3/", func(r *plain.Request, rest string) error { return files.ServeHash(r, lookup.ByBLAKE3, rest) }),

@@ -24,8 +24,8 @@ func (q *Queue[T]) predictWait(now time.Time, flow *Flow[T]) time.Duration {
 		}
 	}
 	aheadBytes := q.sumBacklogBytes(now, flow.laneIndex, flow.rank) * totalWeight / laneWeights[flow.laneIndex]
-	if flow.laneIndex == streamLane {
-		// A plain reader is never admitted where a verifying one would be refused.
+	if flow.laneIndex == streamLane || flow.laneIndex == bulkLane {
+		// A plain or bulk reader is never admitted where any other would be refused.
 		readBytes := q.sumBacklogBytes(now, readLane, now.Add(math.MaxInt64))
 		aheadBytes = max(aheadBytes, readBytes*max(totalWeight/laneWeights[readLane], 1))
 	}

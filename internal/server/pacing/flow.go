@@ -51,7 +51,7 @@ type Flow[T any] struct {
 	class                     Class
 	laneIndex                 int
 	sizeBytes, remainingBytes int64
-	isStarting                bool
+	isStarting, isBulk        bool
 	// age is the time spent behind other flows, which excludes that of the flow's own bytes.
 	age, yield  time.Duration
 	requestedAt time.Time

@@ -27,6 +27,10 @@ const (
 	// A plain response that needs the link for longer than streamDuration is a stream. Its reader
 	// has no other source, so streams share the link instead of waiting for each other.
 	streamDuration = 100 * time.Millisecond
+	// The pieces of a read above bulkReadBytes have a lane of their own. Their grants are bulkQuantumDivisor
+	// times shorter and do not count as use of the link, since any other response passes them.
+	bulkReadBytes      = 64 << 20
+	bulkQuantumDivisor = 4
 	// utilizationWindow is the time constant of the moving average of the granted bytes.
 	utilizationWindow = time.Second
 )
@@ -36,12 +40,13 @@ const (
 	readLane
 	reservedLane
 	streamLane
+	bulkLane
 	laneCount
 )
 
 // laneWeights are the shares of the lanes that have waiting flows. Repair thus always has a
 // sixth of the link, and takes at most a fifth from reads. Audits precede all of them.
-var laneWeights = [laneCount]float64{readLane: 4, reservedLane: 1, streamLane: 1}
+var laneWeights = [laneCount]float64{readLane: 4, reservedLane: 1, streamLane: 1, bulkLane: 0.25}
 
 type lane[T any] struct {
 	// waiting is sorted by rank.
@@ -101,12 +106,14 @@ func (q *Queue[T]) NewFlow(now time.Time, response Response, owner T) *Flow[T] {
 func (q *Queue[T]) describeFlow(now time.Time, response Response) Flow[T] {
 	flow := Flow[T]{class: response.Class, sizeBytes: response.SizeBytes, remainingBytes: response.SizeBytes, grantedAt: now}
 	flow.yield = time.Duration(min(float64(max(response.ReadBytes, 0))/yieldBytesPerSecond, maxYield.Seconds()) * float64(time.Second))
+	flow.isBulk = response.ReadBytes > bulkReadBytes
 	q.prepareRequest(now, &flow)
 	return flow
 }
 
 // prepareRequest sets the lane, the rank and the size of flow's next grant, for the present rate.
 func (q *Queue[T]) prepareRequest(now time.Time, flow *Flow[T]) {
+	quantumBytes := q.QuantumBytes()
 	switch {
 	case flow.class == Audit:
 		flow.laneIndex = auditLane
@@ -114,10 +121,12 @@ func (q *Queue[T]) prepareRequest(now time.Time, flow *Flow[T]) {
 		flow.laneIndex = reservedLane
 	case flow.class == Plain && q.computeLinkTime(float64(flow.sizeBytes)) > streamDuration:
 		flow.laneIndex = streamLane
+	case flow.isBulk:
+		flow.laneIndex, quantumBytes = bulkLane, max(quantumBytes/bulkQuantumDivisor, min(quantumBytes, minGrantBytes))
 	default:
 		flow.laneIndex = readLane
 	}
-	flow.grantBytes = min(flow.computeGrantBytes(now), q.QuantumBytes(), flow.remainingBytes)
+	flow.grantBytes = min(flow.computeGrantBytes(now), quantumBytes, flow.remainingBytes)
 	flow.rank = flow.computeRank(now)
 	flow.requestedAt = now
 }
@@ -184,8 +193,9 @@ func (q *Queue[T]) Grant(now time.Time) (flow *Flow[T], byteCount int64) {
 	}
 	linkTime := q.computeLinkTime(float64(flow.grantBytes))
 	q.busyUntil = q.busyUntil.Add(linkTime)
-	q.recentBytes = q.decayRecentBytes(now) + float64(flow.grantBytes)
-	q.recentAt = now
+	if laneIndex != bulkLane {
+		q.recentBytes, q.recentAt = q.decayRecentBytes(now)+float64(flow.grantBytes), now
+	}
 	flow.remainingBytes -= flow.grantBytes
 	flow.age += max(now.Sub(flow.requestedAt)-linkTime, 0)
 	flow.grantedAt = now

@@ -256,3 +256,20 @@ func TestPieceWaitsOnlyForThoseOfSmallerReads(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkPiecesYieldToALargerReadAndLeaveTheFreeRate(t *testing.T) {
+	link := newTestLink(testRate)
+	for range 100 {
+		r := new(response)
+		r.flow = link.queue.NewFlow(link.now, Response{SizeBytes: pieceBytes / 8, ReadBytes: 1 << 30}, r)
+		link.queue.Request(link.now, r.flow)
+	}
+	link.advance(time.Second)
+	if actual := link.queue.FreeRate(link.now); actual != testRate {
+		t.Errorf("FreeRate = %d beside bulk pieces, expected %d", actual, testRate)
+	}
+	read, expected := link.admit(Verifying, pieceBytes), time.Second*pieceBytes/testRate*11/10
+	if link.advance(expected); !read.isComplete {
+		t.Errorf("a read of one piece has sentBytes=%d after %v, expected all", read.sentBytes, expected)
+	}
+}

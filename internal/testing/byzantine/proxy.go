@@ -107,7 +107,7 @@ func isContentRequest(request *http.Request) bool {
 		return true
 	}
 	return request.Method == http.MethodGet && !strings.HasSuffix(request.URL.Path, "/") &&
-		slices.ContainsFunc([]string{download.ObjectsRoute, "/files/", "/epochs/", "/version/", "/blake3/", "/sha256/"}, func(prefix string) bool {
+		slices.ContainsFunc([]string{download.ObjectsRoute, download.BatchRoute, "/files/", "/epochs/", "/version/", "/blake3/", "/sha256/"}, func(prefix string) bool {
 			return strings.HasPrefix(request.URL.Path, prefix)
 		})
 }

@@ -98,7 +98,7 @@ func (r routeRequest) appendRequest(request []byte, target *endpoint) []byte {
 	if r.closesConnection {
 		request = append(request, "Connection: close\r\n"...)
 	}
-	return append(request, "User-Agent: mirrormesh\r\nAccept-Encoding: identity\r\n\r\n"...)
+	return append(request, readerFields...)
 }
 
 func (r routeRequest) maxBodyLength() int64 { return r.maxBytes }

@@ -83,6 +83,14 @@ func (e *Error) RetryAfter() (delay time.Duration) {
 	return delay
 }
 
+// isDefinitive reports whether every mirror has answered, and lacks the bytes or has wrong ones.
+func (e *Error) isDefinitive() bool {
+	return len(e.Failures) > 0 && !slices.ContainsFunc(e.Failures, func(failure Failure) bool {
+		outcome := classifyError(failure.Err).Outcome
+		return outcome != schedule.Absent && outcome != schedule.Invalid
+	})
+}
+
 // describeInterruption returns the error of ctx, which has ended. After a deadline it names the mirrors.
 func describeInterruption(ctx context.Context, state *Error) error {
 	if !errors.Is(ctx.Err(), context.DeadlineExceeded) {

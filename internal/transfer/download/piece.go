@@ -33,7 +33,9 @@ func (r *read) newPiece(offset int64) *piece {
 }
 
 // fetch returns nil once all bytes are verified. The caller releases p, after an error too.
-func (p *piece) fetch(ctx context.Context) error {
+func (p *piece) fetch(ctx context.Context) error { return p.read.downloader.runJob(ctx, p.newPlan()) }
+
+func (p *piece) newPlan() jobPlan {
 	r := p.read
 	plan := jobPlan{
 		task:    schedule.Task{Object: r.Object.ID, PieceIndex: p.span.Offset / PieceSize, ByteCount: p.span.Length, Read: &r.shared, Waits: true},
@@ -47,13 +49,14 @@ func (p *piece) fetch(ctx context.Context) error {
 		plan.locate = r.locate
 		plan.remoteLocator, _ = r.Locator.(RemoteLocator)
 	}
-	return r.downloader.runJob(ctx, plan)
+	return plan
 }
 
 func (p *piece) release() {
 	for _, response := range p.responses {
 		response.release()
 	}
+	p.responses = nil
 }
 
 func (p *piece) buildQuery(attempt *schedule.Attempt) ObjectQuery {
@@ -89,13 +92,19 @@ func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
 	if err == nil {
 		return schedule.Result{}
 	}
-	if wrongBytes, ok := errors.AsType[*wrongBytesError](err); ok && d.options.OnWrongBytes != nil {
-		d.options.OnWrongBytes(*call.Mirror, p.read.Object, wrongBytes.offset)
-	}
+	p.reportWrongBytes(call.Mirror, err)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	p.isCalledRetired = p.isCalledRetired || errors.Is(err, ErrRetired)
 	return classifyError(err)
+}
+
+// reportWrongBytes calls Options.OnWrongBytes if err, the result of a request to mirror, is a failed verification.
+func (p *piece) reportWrongBytes(mirror *Mirror, err error) {
+	report := p.read.downloader.options.OnWrongBytes
+	if wrongBytes, ok := errors.AsType[*wrongBytesError](err); ok && report != nil {
+		report(*mirror, p.read.Object, wrongBytes.offset)
+	}
 }
 
 // handleStep passes new bytes on, and ends the job at a claim that the caller has to check.

@@ -46,6 +46,8 @@ type Request struct {
 	// Length is the number of bytes. Zero or less means up to the end.
 	Length  int64
 	Mirrors []Mirror
+	// ListMirrors, if set, replaces Mirrors for each piece in a [Queue], so that a long read uses current holders.
+	ListMirrors func() []Mirror
 	// Relay, if set, carries Object. Its mirror is asked first.
 	Relay *Relay
 	// Locator, if set, names further servers when Mirrors have all failed or are all late.
@@ -81,6 +83,7 @@ type read struct {
 
 	// ctx ends with the read, which then waits for tasks.
 	ctx           context.Context
+	cancel        context.CancelFunc
 	tasks         sync.WaitGroup
 	locationMutex sync.Mutex
 	locations     map[locationKey]*location
@@ -111,7 +114,7 @@ func (d *Downloader) startRead(ctx context.Context, request Request, output io.W
 		request.Length = size - request.Offset
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	r = &read{Request: request, downloader: d, shared: schedule.Read{ByteCount: request.Length, FirstPieceIndex: request.Offset / PieceSize}, output: output, ctx: ctx}
+	r = &read{Request: request, downloader: d, shared: schedule.Read{ByteCount: request.Length, FirstPieceIndex: request.Offset / PieceSize}, output: output, ctx: ctx, cancel: cancel}
 	if ctx.Value(continuationKey{}) != nil {
 		r.shared.MarkBegun()
 	}
@@ -121,15 +124,19 @@ func (d *Downloader) startRead(ctx context.Context, request Request, output io.W
 	}, nil
 }
 
-// Read writes the requested bytes to output, in order. It holds at most Options.Parallelism
-// pieces, and one more for each hedged request. An error from output is returned unchanged.
+// Read writes the requested bytes to output, in order. It holds at most Options.Parallelism pieces, and one more for each
+// hedged request. Above [schedule.BulkReadBytes] it is [Queue.Read]. An error from output is returned unchanged.
 func (d *Downloader) Read(ctx context.Context, request Request, output io.Writer) (Result, error) {
 	r, finish, err := d.startRead(ctx, request, output)
 	if err != nil {
 		return Result{}, err
 	}
 	defer finish()
-	if r.Length > 0 {
+	if r.Length > schedule.BulkReadBytes {
+		queue := d.StartQueue(ctx, QueueOptions{})
+		defer queue.Close()
+		return queue.Read(request, output)
+	} else if r.Length > 0 {
 		err = r.readPieces()
 	}
 	return r.result, err
@@ -161,9 +168,14 @@ func (d *Downloader) ReadWithProof(ctx context.Context, request Request, output 
 	return only.writeVerified(only.output)
 }
 
+// trimGroups returns the requested part of groups, which start at offset.
+func (r *read) trimGroups(offset int64, groups []byte) []byte {
+	return groups[max(r.Offset-offset, 0):min(int64(len(groups)), r.Offset+r.Length-offset)]
+}
+
 // writeGroups writes the requested part of groups, which start at offset.
 func (r *read) writeGroups(source *spanResponse, offset int64, groups []byte) error {
-	groups = groups[max(r.Offset-offset, 0):min(int64(len(groups)), r.Offset+r.Length-offset)]
+	groups = r.trimGroups(offset, groups)
 	if r.result.ByteCount == 0 {
 		r.result.Mirror = *source.call.Mirror
 	}

@@ -46,19 +46,28 @@ type jobPlan struct {
 
 // runJob returns when the job and all its requests have ended.
 func (d *Downloader) runJob(ctx context.Context, plan jobPlan) error {
+	return d.startJob(ctx, plan).runFromStep(ctx, nil)
+}
+
+// startJob returns a job for [jobRun.runFromStep].
+func (d *Downloader) startJob(ctx context.Context, plan jobPlan) *jobRun {
 	run := &jobRun{Downloader: d, plan: &plan, woken: make(chan struct{}, 1)}
 	plan.task.Wake, plan.task.CanLocate = run.wakeLoop, plan.locate != nil
 	plan.task.Deadline, _ = ctx.Deadline()
 	d.mutex.Lock()
 	run.job = d.scheduler.StartJob(time.Now(), plan.task, plan.mirrors)
 	d.mutex.Unlock()
+	return run
+}
 
-	ctx, run.cancelRequests = context.WithCancel(ctx)
-	defer run.requests.Wait()
-	if plan.mayRunInline && ctx.Err() == nil {
-		return run.runInline(ctx)
+// runFromStep runs the job to its end. firstStep is the result of its first poll, or nil.
+func (r *jobRun) runFromStep(ctx context.Context, firstStep *schedule.Step) error {
+	ctx, r.cancelRequests = context.WithCancel(ctx)
+	defer r.requests.Wait()
+	if r.plan.mayRunInline && firstStep == nil && ctx.Err() == nil {
+		return r.runInline(ctx)
 	}
-	return run.runLoop(ctx, nil)
+	return r.runLoop(ctx, firstStep)
 }
 
 // jobRun holds the goroutines of one job.

@@ -19,6 +19,8 @@ const (
 	maxResponseHeaderBytes = 16 << 10
 	// maxDrainedBytes is the largest unread body that does not cost the connection.
 	maxDrainedBytes = 4 << 10
+	// readerFields ends the header of a reader's request.
+	readerFields = "User-Agent: mirrormesh\r\nAccept-Encoding: identity\r\n\r\n"
 )
 
 // readerPool holds buffers that take a typical response in one system call.
@@ -38,7 +40,7 @@ type outgoingRequest interface {
 
 func (q *ObjectQuery) appendRequest(request []byte, target *endpoint) []byte {
 	request = append(q.AppendTarget(append(request, target.requestPrefix...)), target.requestSuffix...)
-	return append(request, "User-Agent: mirrormesh\r\nAccept-Encoding: identity\r\n\r\n"...)
+	return append(request, readerFields...)
 }
 
 func (q *ObjectQuery) maxBodyLength() int64 { return q.Span.Length + content.MaxProofSize }

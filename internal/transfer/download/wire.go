@@ -58,17 +58,22 @@ func (q *ObjectQuery) AppendTarget(target []byte) []byte {
 	if q.Region != "" {
 		target = append(append(target, "&region="...), url.QueryEscape(q.Region)...)
 	}
-	if q.ReadBytes != 0 {
-		target = strconv.AppendInt(append(target, "&total="...), q.ReadBytes, 10)
-	}
 	if q.SpreadWidth != 0 {
 		target = strconv.AppendInt(append(target, "&spread="...), int64(q.SpreadWidth), 10)
 	}
-	if q.MaxWait != 0 {
-		target = AppendMaxWait(append(target, '&'), q.MaxWait)
+	return appendPriority(target, q.ReadBytes, q.MaxWait, q.Token)
+}
+
+// appendPriority appends the parameters that decide when a server sends its response, as far as they are set.
+func appendPriority(target []byte, readBytes int64, maxWait time.Duration, token Token) []byte {
+	if readBytes != 0 {
+		target = strconv.AppendInt(append(target, "&total="...), readBytes, 10)
 	}
-	if q.Token.Text != "" {
-		target = fmt.Appendf(target, "&%s=%s", q.Token.Purpose, q.Token.Text)
+	if maxWait != 0 {
+		target = AppendMaxWait(append(target, '&'), maxWait)
+	}
+	if token.Text != "" {
+		target = fmt.Appendf(target, "&%s=%s", token.Purpose, token.Text)
 	}
 	return target
 }

@@ -81,6 +81,9 @@ type Attempt struct {
 	serverBytes  int64
 	// windowBytes is the predicted TCP window at the start of the response.
 	windowBytes int64
+	// reservedRate is 0 unless a backlog has admitted the job. bulkBytes is 0 after releaseLink.
+	reservedRate float64
+	bulkBytes    int64
 }
 
 func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attempt {
@@ -97,6 +100,9 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	}
 	if target.isCache {
 		started.CopyCount = max(j.copyCount, 1)
+	}
+	if j.task.isBulk {
+		started.reserveRate(now)
 	}
 	source.idle.takeBest()
 	source.pendingBytes += started.pendingBytes
@@ -146,6 +152,9 @@ func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
 		}
 		s.link.recordBytes(now, source, byteCount, a.load.Wait)
 		a.progressAt, j.progressAt = now, now
+	}
+	if j.task.isBulk {
+		s.bulk.recordBytes(now, byteCount)
 	}
 	expectedBytes := min(byteCount, a.pendingBytes)
 	a.pendingBytes -= expectedBytes
@@ -203,6 +212,9 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	a.end(now, 0)
 	j.task.Wake()
 	target.err, target.isExhausted = result.Err, true
+	if result.Outcome <= Capped {
+		j.scheduler.statistics.AnswerCount++
+	}
 	if result.Outcome == Delivered {
 		source.failure = nil
 		if result.IsUnconfirmed {
@@ -249,6 +261,7 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	switch result.Outcome {
 	case Capped:
 		source.load.Wait, source.loadBytes = min(result.RetryAfter, maxFailureBackoff), 1
+		source.cappedUntil = now.Add(source.load.Wait)
 		j.scheduleRetry(now, target, result)
 	case Busy:
 		source.idle.addUsed(a.windowBytes, 0)
@@ -302,6 +315,8 @@ func (a *Attempt) end(now time.Time, lostBytes int64) {
 	j.running = slices.DeleteFunc(j.running, func(other *Attempt) bool { return other == a })
 	j.setSearchState(a.candidate, unasked)
 	source.pendingBytes -= a.pendingBytes
+	source.reservedRate -= a.reservedRate
+	a.releaseLink()
 	s.congestion.recordEnd(now, a)
 	if a.receivedBytes >= minStreamBytes {
 		s.link.addStreams(now, -1)

@@ -58,6 +58,10 @@ type Task struct {
 	PreferredURL string
 	// Wake asks the caller to call [Job.Poll] soon. It must not call the scheduler.
 	Wake func()
+
+	// isBulk means that a [Backlog] has admitted the job. batch is set if it has several parts.
+	isBulk bool
+	batch  batchControl
 }
 
 // Stage says where a job's candidates come from.
@@ -136,6 +140,8 @@ type Job struct {
 	hasBegun bool
 	// limitError says which of the reader's own limits stopped the job.
 	limitError error
+	// releasedAt is zero until the job of a batch has returned its parts.
+	releasedAt time.Time
 
 	queueIndex                              int
 	windowShare                             int64
@@ -148,7 +154,9 @@ func (s *Scheduler) StartJob(now time.Time, task Task, mirrors []Mirror) *Job {
 		task.Read = &Read{ByteCount: task.ByteCount, FirstPieceIndex: task.PieceIndex}
 	}
 	job := &Job{scheduler: s, task: task, neededCount: max(task.AnswerCount, 1), startedAt: now}
-	job.addFoundHolder(now)
+	if task.batch == nil {
+		job.addFoundHolder(now)
+	}
 	job.addCandidates(Listed, mirrors)
 	s.budget.recordJob(task.ByteCount)
 	s.enqueueJob(now, job)

@@ -35,6 +35,7 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 		*wakeAt = minTime(*wakeAt, due)
 		return
 	}
+	a.releaseLink()
 	if a.hasResponse() {
 		outlook.remainingTime = min(outlook.remainingTime, a.predictRemainingTime(now))
 	}

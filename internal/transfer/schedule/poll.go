@@ -50,8 +50,11 @@ func (j *Job) Poll(now time.Time) Step {
 		running.assess(now, &outlook, &step.WakeAt)
 	}
 	isFinishing := j.verifiedBytes > 0 && j.verifiedBytes == j.task.ByteCount
-	if outlook.timelyCount < j.neededCount && !isFinishing && !j.waitsForFirstPiece(now) {
+	if outlook.timelyCount < j.neededCount && !isFinishing && !j.waitsForFirstPiece(now) && j.releasedAt.IsZero() {
 		j.startAttempts(now, &outlook, &step)
+	}
+	if !j.releasedAt.IsZero() && j.pollReleased(now) {
+		step.State = Complete
 	}
 	if outlook.timelyCount < j.neededCount {
 		step.WakeAt = minTime(step.WakeAt, now.Add(max(now.Sub(j.admittedAt)/8, minPollInterval)))
@@ -83,6 +86,10 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 		if outlook.hedgeBytes > 0 && !s.budget.tryReserve(now, outlook.hedgeBytes) {
 			break
 		}
+		if j.task.batch != nil && (j.attemptCount > 0 || best.tier != preferredTier) {
+			j.releaseBatch(now)
+			break
+		}
 		started := j.startAttempt(now, best.candidate, step)
 		started.reservedBytes, started.MaxWait = outlook.hedgeBytes, j.computeMaxWait(now, best, second)
 		outlook.timelyCount++
@@ -99,7 +106,9 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 			step.Probes = s.appendProbe(step.Probes, now, next.server, isStuck && j.task.Waits)
 		}
 	}
-	if isStuck {
+	if isStuck && j.task.batch != nil {
+		j.releaseBatch(now)
+	} else if isStuck {
 		j.handleNoCandidate(now, outlook, step)
 	}
 }

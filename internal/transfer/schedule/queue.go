@@ -29,6 +29,10 @@ type queue struct {
 }
 
 func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
+	if job.task.isBulk { // It takes no share of the window, so no other job waits for it.
+		job.queueIndex, job.admittedAt, job.progressAt = -1, now, now
+		return
+	}
 	read := job.task.Read
 	job.turn = now
 	for _, byteCount := range []int64{read.ByteCount, (job.task.PieceIndex - read.FirstPieceIndex) * PieceSize} {

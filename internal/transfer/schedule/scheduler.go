@@ -70,6 +70,8 @@ type Statistics struct {
 	HedgeCount int64
 	// FailureCount is the number of requests that failed or were refused.
 	FailureCount int64
+	// AnswerCount is the number of requests that a running server has answered, with a result or a refusal.
+	AnswerCount int64
 	// SearchCount is the number of jobs that started or joined a search of all servers.
 	SearchCount int64
 }
@@ -83,6 +85,7 @@ type Scheduler struct {
 	link       link
 	budget     budget
 	queue      queue
+	bulk       bulkWindow
 	congestion congestion
 	searches   searchTable
 	spreads    spreadTable

@@ -38,6 +38,9 @@ type server struct {
 	// pendingBytes have been requested and not received. receivedBytes only grows.
 	pendingBytes, receivedBytes int64
 	respondedAt                 time.Time
+	// reservedRate is the sum of [Attempt.reserveRate]. No backlog uses the server before cappedUntil.
+	reservedRate float64
+	cappedUntil  time.Time
 
 	// load is the last report, made at loadAt about a response of loadBytes.
 	load      Load

@@ -106,7 +106,7 @@ func (j *Job) addCaches(now time.Time) {
 	s := j.scheduler
 	region := s.Region()
 	caches := s.spreads.caches[region]
-	j.copyCount = max(j.copyCount, min(j.findCopyCount(now), len(caches)))
+	j.copyCount = max(j.copyCount, min(s.findCopyCount(now, j.task.Object), len(caches)))
 	cacheCount := j.copyCount
 	if region != "" {
 		cacheCount = max(cacheCount, 1)
@@ -137,8 +137,8 @@ func (j *Job) addCaches(now time.Time) {
 }
 
 // findCopyCount returns the reported count, or 0.
-func (j *Job) findCopyCount(now time.Time) int {
-	if known := j.scheduler.spreads.objects[j.task.Object]; now.Sub(known.reportedAt) < copyCountLifetime {
+func (s *Scheduler) findCopyCount(now time.Time, id content.ID) int {
+	if known := s.spreads.objects[id]; now.Sub(known.reportedAt) < copyCountLifetime {
 		return known.copyCount
 	}
 	return 0

@@ -59,26 +59,29 @@ func (h *Handler) checkObjectQuery(r *httpserver.Request, query *download.Object
 	if h.Replica == nil {
 		return file, errNotHeld
 	}
-	var epoch uint64
+	file, epoch, err := h.resolveObjectQuery(query)
+	r.AddHeader(download.EpochHeader, strconv.FormatUint(epoch, 10))
+	return file, err
+}
+
+func (h *Handler) resolveObjectQuery(query *download.ObjectQuery) (file lookup.File, epoch uint64, err error) {
 	if query.Path != "" {
 		file, epoch, err = h.Replica.ResolveLocally(lookup.Reference{Path: query.Path, Epoch: lookup.LatestEpoch})
 	}
 	isPathCurrent := query.Path != "" && err == nil && file.Object.ID == query.Object.ID
 	if !isPathCurrent && epoch > query.Epoch {
-		r.AddHeader(download.EpochHeader, strconv.FormatUint(epoch, 10))
-		return file, httpserver.NewStatusError(http.StatusConflict, "path=%q does not name object %s in epoch=%d", query.Path, query.Object.ID, epoch)
+		return file, epoch, httpserver.NewStatusError(http.StatusConflict, "path=%q does not name object %s in epoch=%d", query.Path, query.Object.ID, epoch)
 	}
 	if !isPathCurrent {
 		file, epoch, err = h.Replica.ResolveLocally(lookup.Reference{Kind: lookup.ByBLAKE3, Hash: query.Object.ID})
 	}
-	r.AddHeader(download.EpochHeader, strconv.FormatUint(epoch, 10))
 	switch {
 	case errors.Is(err, lookup.ErrNotFound), errors.Is(err, lookup.ErrRetired) && query.Token.Purpose == download.PurposeRepair && h.Replica.IsStaged(query.Object.ID):
-		return lookup.File{Object: query.Object}, nil
+		return lookup.File{Object: query.Object}, epoch, nil
 	case err == nil && file.Object.Size != query.Object.Size:
 		err = httpserver.NewStatusError(http.StatusBadRequest, "size=%d, but object %s has %d bytes", query.Object.Size, query.Object.ID, file.Object.Size)
 	}
-	return file, err
+	return file, epoch, err
 }
 
 // admitObjectRead applies the block list and the bandwidth limits to a verifying client's read.
@@ -103,7 +106,7 @@ func (h *Handler) admitObjectRead(r *httpserver.Request, query *download.ObjectQ
 // this server has yet to receive certifies it, or it is an upload, which only a publisher may read.
 // A repair may also read a staged one.
 func (h *Handler) resolveUnlisted(r *httpserver.Request, query *download.ObjectQuery, credential credential) (lookup.File, error) {
-	if credential.isPublisher || (credential.isRepairer && h.Replica.IsStaged(query.Object.ID)) {
+	if h.mayReadUnlisted(query, credential) {
 		return lookup.File{Object: query.Object}, nil
 	}
 	if !h.Reader.HasLocalCopy(query.Object) {
@@ -114,6 +117,10 @@ func (h *Handler) resolveUnlisted(r *httpserver.Request, query *download.ObjectQ
 		return lookup.File{}, errNotHeld
 	}
 	return file, err
+}
+
+func (h *Handler) mayReadUnlisted(query *download.ObjectQuery, credential credential) bool {
+	return credential.isPublisher || (credential.isRepairer && h.Replica.IsStaged(query.Object.ID))
 }
 
 // recordDemand counts a verifying reader's request, and tells the reader how many caches of its

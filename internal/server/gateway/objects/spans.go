@@ -100,19 +100,24 @@ func (h *Handler) sendLocalSpan(r *httpserver.Request, response spanResponse) er
 		return nil
 	}
 	r.BufferBody(proof)
-	if local.MayBeRestoredLink() {
-		if err := h.sendIntactGroups(r, local, response, proof); err != nil {
-			_ = h.Reader.ReportDamage(object.ID, err) // The client sees a short body.
-		}
-	} else {
-		_ = r.WriteFile(local.File(), span.Offset, span.Length) // The client sees a short body.
+	_ = h.sendLocalBytes(r, local, download.ObjectSpan{Object: object, Span: span}, proof) // The client sees a short body.
+	return nil
+}
+
+// sendLocalBytes needs proof only if local may have private bytes.
+func (h *Handler) sendLocalBytes(r *httpserver.Request, local *objectstore.Reader, requested download.ObjectSpan, proof []byte) error {
+	if !local.MayBeRestoredLink() {
+		return r.WriteFile(local.File(), requested.Span.Offset, requested.Span.Length)
+	}
+	if err := h.sendIntactGroups(r, local, requested, proof); err != nil {
+		return h.Reader.ReportDamage(requested.Object.ID, err)
 	}
 	return nil
 }
 
 // sendIntactGroups sends the span up to its first damaged group, which the error describes. A failed write only ends it.
-func (h *Handler) sendIntactGroups(r *httpserver.Request, local *objectstore.Reader, response spanResponse, proof []byte) error {
-	object, span := response.file.Object, response.span
+func (h *Handler) sendIntactGroups(r *httpserver.Request, local *objectstore.Reader, requested download.ObjectSpan, proof []byte) error {
+	object, span := requested.Object, requested.Span
 	verifier, err := content.NewSpanVerifier(object.ID, object.Size, span, proof)
 	if err != nil {
 		return err
@@ -134,15 +139,19 @@ func (h *Handler) sendIntactGroups(r *httpserver.Request, local *objectstore.Rea
 	return nil
 }
 
+func writeBinaryHeader(r *httpserver.Request, contentLength int64) {
+	r.AddContentType("application/octet-stream")
+	r.AddHeader("Cache-Control", "no-store, no-transform")
+	r.WriteHeader(http.StatusOK, contentLength)
+}
+
 // beginSpan writes the header and the prefix, and reports whether a proof and bytes follow.
 func (h *Handler) beginSpan(r *httpserver.Request, response spanResponse) bool {
 	contentLength := int64(len(response.prefix)+content.ProofSize(response.file.Object.Size, response.span)) + response.span.Length
-	r.AddContentType("application/octet-stream")
 	if len(response.prefix) > 0 {
 		r.AddHeader(protocol.AnswerLengthHeader, strconv.Itoa(len(response.prefix)))
 	}
-	r.AddHeader("Cache-Control", "no-store, no-transform")
-	r.WriteHeader(http.StatusOK, contentLength)
+	writeBinaryHeader(r, contentLength)
 	if r.IsHead {
 		return false
 	}

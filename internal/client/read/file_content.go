@@ -1,0 +1,120 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/renewal"
+)
+
+var _ model.ContentAt = (*fileContent)(nil)
+
+// fileContent is one request of StreamFiles, and the argument of its Receive.
+type fileContent struct {
+	reader   *fileReader
+	request  model.FileRequest
+	transfer download.Request
+	cost     int64
+	// err fails the file before any byte.
+	err error
+	// fetched is set for a file of up to a piece, before arrived is closed. That is nil unless the file waits for its turn.
+	fetched *download.Fetched
+	arrived chan struct{}
+}
+
+// addSources returns the transfer with its mirrors.
+func (f *fileContent) addSources() download.Request {
+	c, transfer := f.reader.client, f.transfer
+	transfer.Locator, transfer.StopsAtRetirement = &c.Locator, true
+	transfer.ListMirrors = func() []download.Mirror {
+		c.ScheduleRefresh()
+		return c.FindCachedMirrors(f.transfer.Object.ID)
+	}
+	return transfer
+}
+
+func (f *fileContent) takeResult(fetched *download.Fetched) {
+	if f.fetched = fetched; f.arrived != nil {
+		close(f.arrived)
+	} else {
+		f.reader.fetched <- f
+	}
+}
+
+// receive calls the request's Receive, unless the call has failed.
+func (f *fileContent) receive() error {
+	r := f.reader
+	if f.arrived != nil {
+		session.WaitForTask(r.ctx, f.arrived)
+	}
+	if f.err == nil && r.ctx.Err() == nil {
+		f.err = checkNotRetired(r.ctx, r.client, f.request.File)
+	}
+	if err := r.ctx.Err(); err != nil {
+		return err
+	}
+	if f.fetched != nil {
+		defer f.fetched.Release()
+	}
+	return f.request.Receive(f)
+}
+
+// checkNotRetired returns an error if the newest epoch is known to have retired file. As in [StreamFile], the caller has
+// named the bytes, so a lookup that fails or is late does not stop the read.
+func checkNotRetired(ctx context.Context, c *session.Client, file model.File) error {
+	request := newPinnedLookup(file)
+	current, err := findCachedFile(c, request)
+	if c.Freshness.StartRead(time.Now()) == renewal.Expired || err != nil {
+		ctx, cancel := context.WithTimeout(ctx, session.MaxCertificateWait)
+		defer cancel()
+		var resolved resolution
+		resolved, err = resolveWithCache(ctx, c, request)
+		current = resolved.file
+	}
+	if err == nil && current.BLAKE3 == file.BLAKE3 && current.RetiredEpoch != 0 {
+		return &model.RetiredError{File: current}
+	}
+	return nil
+}
+
+// WriteTo implements [io.WriterTo].
+func (f *fileContent) WriteTo(output io.Writer) (byteCount int64, err error) {
+	switch {
+	case f.err != nil || f.transfer.Length == 0:
+		return 0, f.err
+	case f.fetched != nil:
+		byteCount, err = f.fetched.WriteTo(output)
+	default:
+		var result download.Result
+		result, err = f.reader.queue.Read(f.addSources(), output)
+		byteCount = result.ByteCount
+	}
+	return f.finishRead(byteCount, err, output)
+}
+
+// WriteToAt implements [model.ContentAt].
+func (f *fileContent) WriteToAt(output io.WriterAt) (prefixBytes int64, err error) {
+	if f.err != nil || f.transfer.Length <= download.PieceSize {
+		return f.WriteTo(io.NewOffsetWriter(output, f.transfer.Offset))
+	}
+	prefixBytes, err = f.reader.queue.ReadAt(f.addSources(), output)
+	return f.finishRead(prefixBytes, err, io.NewOffsetWriter(output, f.transfer.Offset+prefixBytes))
+}
+
+// finishRead takes the result of the queue. If a mirror has called the file retired, an ordinary read of the rest checks that claim.
+func (f *fileContent) finishRead(byteCount int64, err error, rest io.Writer) (int64, error) {
+	if _, allFailed := errors.AsType[*download.Error](err); !allFailed {
+		return byteCount, err
+	}
+	if !errors.Is(err, download.ErrRetired) {
+		return byteCount, wrapDownloadError(f.request.File, err)
+	}
+	options := model.ReadOptions{Range: model.Range{Offset: f.transfer.Offset + byteCount, Length: f.transfer.Length - byteCount}}
+	result, err := StreamFile(f.reader.ctx, f.reader.client, f.request.File, options, rest)
+	return byteCount + result.ByteCount, err
+}

@@ -1,0 +1,114 @@
+package download
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+// batchReportBytes is the number of bytes after which a batch reports its progress. Each report takes the scheduler's mutex.
+const batchReportBytes = content.GroupSize
+
+// batchResponse receives and verifies one mirror's response to a BatchQuery.
+type batchResponse struct {
+	queue *Queue
+	call  *Call
+	parts []*schedule.Part[*queuedPiece]
+	query BatchQuery
+	body  io.Reader
+	// unreportedBytes have been read. verifiedBytes is the size of the verified spans.
+	unreportedBytes, verifiedBytes int64
+}
+
+// sendBatch requests parts, and completes each one that the mirror of call delivers.
+func (q *Queue) sendBatch(ctx context.Context, call *Call, parts []*schedule.Part[*queuedPiece]) schedule.Result {
+	b := &batchResponse{queue: q, call: call, parts: parts, query: BatchQuery{ReadBytes: call.attempt.ReadBytes, MaxWait: call.attempt.MaxWait}}
+	for _, part := range parts {
+		b.query.Spans = append(b.query.Spans, ObjectSpan{part.Owner.read.Object, part.Owner.span})
+	}
+	if options := &q.downloader.options; parts[0].Owner.read.IsRepair && options.AuditKey != nil {
+		b.query.MaxWait = 0
+		b.query.Token = b.query.DescribeForToken().SignToken(PurposeRepair, *options.AuditKey, options.ArchiveID, call.Mirror.ID)
+	}
+	err := call.get(ctx, &b.query, b.readResponse)
+	result := classifyError(err)
+	if refusal, ok := errors.AsType[*StatusError](err); ok && result.Outcome == schedule.Failed && refusal.Status < http.StatusInternalServerError {
+		result.Outcome = schedule.Absent // A proxy may refuse the long URL, and pass the request for each object.
+	}
+	return result
+}
+
+// readResponse implements consumer.
+func (b *batchResponse) readResponse(header responseHeader, body io.Reader) error {
+	if header.status != http.StatusOK {
+		return header.describeRefusal()
+	}
+	b.body = body
+	defer b.reportProgress()
+	statuses := make([]byte, BatchStatusSize*len(b.parts))
+	if _, err := io.ReadFull(b, statuses); err != nil {
+		return fmt.Errorf("read statuses: %w", err)
+	}
+	for index, part := range b.parts {
+		if binary.BigEndian.Uint16(statuses[BatchStatusSize*index:]) != http.StatusOK {
+			continue
+		}
+		response, err := b.readSpan(b.query.Spans[index])
+		if err != nil {
+			response.release()
+			part.Owner.reportWrongBytes(b.call.Mirror, err)
+			return err
+		}
+		b.verifiedBytes += response.verifiedBytes
+		b.queue.deliverPart(part, response)
+	}
+	return nil
+}
+
+// readSpan returns a response to release, with an error too.
+func (b *batchResponse) readSpan(requested ObjectSpan) (*spanResponse, error) {
+	object, span, proofSize := requested.Object, requested.Span, requested.MeasureProof()
+	response := &spanResponse{call: b.call, query: ObjectQuery{Span: span}, buffer: acquireBuffer(int(span.Length)), verifiedBytes: span.Length}
+	proof := make([]byte, proofSize)
+	for _, data := range [][]byte{proof, response.buffer.data} {
+		if _, err := io.ReadFull(b, data); err != nil {
+			return response, fmt.Errorf("read %s: %w", object.ID, err)
+		}
+	}
+	if err := verifySpan(requested, proof, response.buffer.data); err != nil {
+		return response, &wrongBytesError{span.Offset, err}
+	}
+	return response, nil
+}
+
+func verifySpan(requested ObjectSpan, proof, data []byte) error {
+	object, span := requested.Object, requested.Span
+	if span.Length == object.Size {
+		return content.VerifyBytes(object.ID, data)
+	}
+	verifier, err := content.NewSpanVerifier(object.ID, object.Size, span, proof)
+	if err != nil {
+		return err
+	}
+	return verifier.Verify(span.Offset, data)
+}
+
+func (b *batchResponse) Read(data []byte) (int, error) {
+	count, err := b.body.Read(data)
+	if b.unreportedBytes += int64(count); b.unreportedBytes >= batchReportBytes || count < len(data) {
+		b.reportProgress()
+	}
+	return count, err
+}
+
+func (b *batchResponse) reportProgress() {
+	b.call.updateAttempt(func(now time.Time) { b.call.attempt.RecordBytes(now, b.unreportedBytes, b.verifiedBytes) })
+	b.unreportedBytes = 0
+}

@@ -1,0 +1,215 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// MaxBatchPartCount bounds the parts of one request, whose URL then fits in 8,000 bytes.
+	MaxBatchPartCount = 100
+	// A batch has at most batchWindowFactor TCP windows, so that a new reader opens many connections, and
+	// at most 1/batchShareDivisor of the waiting bytes, so that the last ones are spread over the holders.
+	batchWindowFactor = 8
+	batchShareDivisor = 16
+	minBatchBytes     = 64 << 10
+	// maxBatchTime bounds the time for which a batch occupies its holder's link.
+	maxBatchTime = 50 * time.Millisecond
+	// maxUnassignedCount bounds the running parts without a usable holder, whose jobs wait or search.
+	maxUnassignedCount = 64
+)
+
+type partState int
+
+const (
+	partWaiting partState = iota
+	partBatched
+	partAlone
+	partDone
+)
+
+// Part is a span of at most one piece of an object, which a [Backlog] assigns to a holder.
+type Part[T any] struct {
+	Owner     T
+	ByteCount int64
+
+	state partState
+	// holders have not failed to deliver the part. batch is set in the state partBatched.
+	holders []*holder[T]
+	batch   *Batch[T]
+}
+
+// partList is a queue from which parts that no longer wait are removed lazily.
+type partList[T any] []*Part[T]
+
+// peek returns the first waiting part, or nil.
+func (l *partList[T]) peek() *Part[T] {
+	for len(*l) > 0 && (*l)[0].state != partWaiting {
+		(*l)[0], *l = nil, (*l)[1:]
+	}
+	if len(*l) == 0 {
+		return nil
+	}
+	return (*l)[0]
+}
+
+// holder is a server and the parts that it may be asked for.
+type holder[T any] struct {
+	mirror Mirror
+	server *server
+	parts  partList[T]
+}
+
+// Backlog holds the parts of a bulk read until a holder and the reader's link have room for them. It
+// decides only when a job starts and which server it asks first. The scheduler's caller guards it too.
+type Backlog[T any] struct {
+	scheduler *Scheduler
+	holders   []*holder[T]
+	byURL     map[string]*holder[T]
+	parts     partList[T]
+	// waitingBytes is the size of the waiting parts, and runningBytes that of the batches.
+	waitingBytes, runningBytes int64
+	unassignedCount            int
+}
+
+// NewBacklog returns an empty backlog of s.
+func NewBacklog[T any](s *Scheduler) *Backlog[T] {
+	return &Backlog[T]{scheduler: s, byURL: map[string]*holder[T]{}}
+}
+
+// Add appends part. Its holders are the verified mirrors, or all if none is verified.
+func (b *Backlog[T]) Add(part *Part[T], mirrors []Mirror) {
+	hasVerified := slices.ContainsFunc(mirrors, func(mirror Mirror) bool { return mirror.Verified })
+	part.holders = make([]*holder[T], 0, len(mirrors))
+	for index := range mirrors {
+		mirror := &mirrors[index]
+		if hasVerified && !mirror.Verified {
+			continue
+		}
+		known := b.byURL[mirror.URL]
+		if known == nil {
+			known = new(holder[T])
+			b.byURL[mirror.URL], b.holders = known, append(b.holders, known)
+		}
+		known.mirror, known.server = *mirror, b.scheduler.findServer(mirror)
+		known.parts, part.holders = append(known.parts, part), append(part.holders, known)
+	}
+	b.parts = append(b.parts, part)
+	b.waitingBytes += part.ByteCount
+}
+
+// Remove ends part, which a batch of several has delivered or the caller no longer needs. It reports false
+// if the part has already ended, or has a job of its own.
+func (b *Backlog[T]) Remove(part *Part[T]) bool {
+	if part.state == partAlone || part.state == partDone {
+		return false
+	}
+	if part.state == partWaiting {
+		b.waitingBytes -= part.ByteCount
+	}
+	part.state, part.batch = partDone, nil
+	return true
+}
+
+// IsEmpty reports whether no part waits.
+func (b *Backlog[T]) IsEmpty() bool { return b.parts.peek() == nil }
+
+// Take returns the next batch, or nil. The caller starts and polls its job before it calls Take again.
+func (b *Backlog[T]) Take(now time.Time) *Batch[T] {
+	first := b.parts.peek()
+	if first == nil {
+		return nil
+	}
+	s := b.scheduler
+	// The oldest part goes first, so that one with only distant holders does not wait for all others.
+	chosen, _ := b.findBestHolder(now, first)
+	if chosen == nil && b.unassignedCount < maxUnassignedCount {
+		b.unassignedCount++
+		return b.newBatch(nil, []*Part[T]{first})
+	}
+	if !s.bulk.hasRoom(now, &s.link) {
+		return nil
+	}
+	if chosen == nil || !chosen.server.hasBulkRoom(now) {
+		chosen = b.chooseHolder(now)
+	}
+	if chosen == nil {
+		return nil
+	}
+	return b.newBatch(chosen, b.collectParts(now, chosen))
+}
+
+// isUsable reports whether a request to h would be sent, and probably not refused.
+func (b *Backlog[T]) isUsable(now time.Time, h *holder[T]) bool {
+	return h.server.isHealthy(now) && !now.Before(h.server.refusal.expiresAt) && !now.Before(h.server.cappedUntil) && !b.scheduler.isBlocked(&h.mirror)
+}
+
+// predictFinishTime returns the time that h needs for a batch that begins with part.
+func (b *Backlog[T]) predictFinishTime(now time.Time, h *holder[T], part *Part[T]) time.Duration {
+	byteCount := max(part.ByteCount, minBatchBytes)
+	return b.scheduler.predictBulkTime(now, h.server, byteCount) + computeTransferTime(h.server.pendingBytes, h.server.predictRate(now))
+}
+
+// findBestHolder returns the usable holder that would deliver part first, with or without room, or nil.
+func (b *Backlog[T]) findBestHolder(now time.Time, part *Part[T]) (best *holder[T], bestTime time.Duration) {
+	for _, next := range part.holders {
+		if !b.isUsable(now, next) {
+			continue
+		}
+		if finishTime := b.predictFinishTime(now, next, part); best == nil || finishTime < bestTime {
+			best, bestTime = next, finishTime
+		}
+	}
+	return best, bestTime
+}
+
+// chooseHolder returns the holder with room that would finish its next batch first, or nil. One that would finish
+// after the whole backlog is left out, unless no other holder of its part is faster.
+func (b *Backlog[T]) chooseHolder(now time.Time) (best *holder[T]) {
+	horizon, bestTime := computeTransferTime(b.waitingBytes+b.runningBytes/2, b.scheduler.bulk.predictRate(now)), never
+	for _, next := range b.holders {
+		part := next.parts.peek()
+		if part == nil || !next.server.hasBulkRoom(now) || !b.isUsable(now, next) {
+			continue
+		}
+		finishTime := b.predictFinishTime(now, next, part)
+		if finishTime >= bestTime {
+			continue
+		}
+		if _, otherTime := b.findBestHolder(now, part); finishTime <= max(horizon, otherTime) {
+			best, bestTime = next, finishTime
+		}
+	}
+	return best
+}
+
+// collectParts returns the parts of the next batch of h, of which there is at least one.
+func (b *Backlog[T]) collectParts(now time.Time, h *holder[T]) (parts []*Part[T]) {
+	limit := min(batchWindowFactor*b.scheduler.predictWindow(h.server), int64(h.server.predictRate(now)*maxBatchTime.Seconds()), b.waitingBytes/batchShareDivisor)
+	limit = min(max(limit, minBatchBytes), PieceSize)
+	for part := h.parts.peek(); part != nil && len(parts) < MaxBatchPartCount; part = h.parts.peek() {
+		if limit -= part.ByteCount; limit < 0 && len(parts) > 0 {
+			break
+		}
+		part.state, parts = partBatched, append(parts, part)
+	}
+	return parts
+}
+
+// requeue puts parts at the front of the backlog, without the holder that has not delivered them.
+func (b *Backlog[T]) requeue(parts []*Part[T], failed *holder[T]) {
+	byHolder := map[*holder[T]][]*Part[T]{}
+	for _, part := range parts {
+		part.state, part.batch = partWaiting, nil
+		part.holders = slices.DeleteFunc(part.holders, func(other *holder[T]) bool { return other == failed })
+		b.waitingBytes += part.ByteCount
+		for _, other := range part.holders {
+			byHolder[other] = append(byHolder[other], part)
+		}
+	}
+	for other, added := range byHolder {
+		other.parts = slices.Insert(other.parts, 0, added...)
+	}
+	failed.parts = slices.DeleteFunc(failed.parts, func(part *Part[T]) bool { return !slices.Contains(part.holders, failed) })
+	b.parts = slices.Insert(b.parts, 0, parts...)
+}
