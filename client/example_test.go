@@ -28,6 +28,22 @@ func ExampleClient_Read() {
 	}
 }
 
+func ExampleClient_OpenSnapshot() {
+	archive, err := client.Open("archive.json", client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer func() { _ = archive.Close() }()
+
+	snapshot, err := archive.OpenSnapshot(context.Background(), client.SnapshotOptions{Directory: "surveys/2026"})
+	if err == nil {
+		err = os.CopyFS("surveys", snapshot)
+	}
+	if err != nil {
+		fmt.Println(err)
+	}
+}
+
 func ExampleClient_Walk() {
 	archive, err := client.Open("archive.json", client.Options{})
 	if err != nil {

@@ -255,3 +255,29 @@ func TestReadFilesGivesEachFileItsBytesOrItsError(t *testing.T) {
 		t.Errorf("err=%v, expected that of Receive", err)
 	}
 }
+
+func TestSnapshotShowsTheNearestTag(t *testing.T) {
+	t.Parallel()
+	mesh, reader, publisher := startWritableMesh(t, certifyChange)
+	for _, directory := range []string{"set", "set/inner"} {
+		mesh.Publish(map[string][]byte{"set/inner/file": []byte(directory), "set/other/file": []byte(directory)})
+		if _, err := publisher.CreateTag(t.Context(), directory, "v1", 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mesh.Publish(map[string][]byte{"set/inner/file": {1}, "set/other/file": {1}})
+	for directory, expected := range map[string]string{"set/inner": "set/inner", "set/other": "set"} {
+		actual, err := openSnapshot(t, mesh, client.SnapshotOptions{Directory: directory, Tag: "v1"}).ReadFile("file")
+		if err != nil || string(actual) != expected {
+			t.Errorf("directory=%q: ReadFile = %q, %v; expected %q", directory, actual, err, expected)
+		}
+	}
+	for options, expected := range map[client.SnapshotOptions]error{
+		{Directory: "set", Tag: "v2"}: client.ErrNotFound, {Tag: "v1"}: client.ErrNotFound,
+		{Tag: "v/1"}: client.ErrInvalidArgument, {Directory: "set", Tag: "v1", Epoch: 1}: client.ErrInvalidArgument,
+	} {
+		if _, err := reader.OpenSnapshot(t.Context(), options); !errors.Is(err, expected) {
+			t.Errorf("OpenSnapshot(%+v): err=%v, expected %v", options, err, expected)
+		}
+	}
+}

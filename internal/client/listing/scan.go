@@ -2,7 +2,6 @@ package listing
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -60,27 +59,20 @@ func ScanManifest(ctx context.Context, c *session.Client, query protocol.Query, 
 		if <-current.done; current.err != nil {
 			return fmt.Errorf("scan %q: %w", prefix, current.err)
 		}
-		c.Pages.AddPages(current.view.Trace.Pages) // The reads of its files need them now, and a distant part arrived long ago.
-		var entries []manifest.Entry
+		trace := current.view.Trace
+		c.Pages.AddPages(trace.Pages) // The reads of its files need them now, and a distant part arrived long ago.
+		parts = slices.Replace(parts, 0, 1, splitRest(current)...)
+		visitedCount, isOpen := 0, true
 		query.Scan = &current.scan
 		err := query.RunScan(current.view.Tree(), func(entry manifest.Entry) bool {
-			entries = append(entries, entry)
-			return true
+			if isOpen = visit(entry); isOpen && visitedCount == trace.ScannedCount/2 {
+				startParts() // A caller that needs only the first entries causes no further request.
+			}
+			visitedCount++
+			return isOpen
 		})
-		var rest []*part
-		if interrupted, ok := errors.AsType[*manifest.InterruptedScanError](err); ok && errors.Is(err, manifest.ErrMissingPage) {
-			rest = splitRest(current, interrupted)
-		} else if err != nil {
+		if !isOpen || (err != nil && trace.Interruption == nil) {
 			return err
-		}
-		parts = slices.Replace(parts, 0, 1, rest...)
-		for index, entry := range entries {
-			if !visit(entry) {
-				return nil
-			}
-			if index == len(entries)/2 { // A caller that needs only the first entries causes no further request.
-				startParts()
-			}
 		}
 	}
 	return nil
@@ -99,10 +91,13 @@ func splitRanges(scan protocol.Scan) (parts []*part) {
 	return parts
 }
 
-// splitRest returns the parts that continue current, whose answer was full. Each but the last ends where a
+// splitRest returns the parts that continue current, if its answer was full. Each but the last ends where a
 // remaining subtree begins, and never between the versions of a path.
-func splitRest(current *part, interrupted *manifest.InterruptedScanError) (parts []*part) {
-	scan := current.scan
+func splitRest(current *part) (parts []*part) {
+	scan, interrupted := current.scan, current.view.Trace.Interruption
+	if interrupted == nil {
+		return nil
+	}
 	scan.AfterPath, scan.AfterAddedEpoch, scan.IsShort = interrupted.After.Path, interrupted.After.AddedEpoch, false
 	if scan.AfterPath == current.scan.AfterPath && scan.AfterAddedEpoch == current.scan.AfterAddedEpoch {
 		return []*part{{scan: scan, previous: current.view}}

@@ -22,6 +22,9 @@ type Trace struct {
 	Rows []manifest.Row
 	// IsPartial is set if the walk stopped at its limit of bytes.
 	IsPartial bool
+	// Interruption says where a partial scan stopped, and ScannedCount how many entries a scan reached.
+	Interruption *manifest.InterruptedScanError
+	ScannedCount int
 
 	source                 manifest.PageSource
 	knownPages             map[signing.Hash]bool
@@ -74,7 +77,7 @@ func (q Query) Walk(tree manifest.Tree) (*Trace, error) {
 	case q.List != nil:
 		_, err = tree.List(q.List.Directory, q.List.After, q.selectEpoch(), q.List.Limit)
 	case q.Scan != nil:
-		err = q.RunScan(tree, func(manifest.Entry) bool { return true })
+		err = q.RunScan(tree, func(manifest.Entry) bool { trace.ScannedCount++; return true })
 	case q.Rows != nil:
 		err = manifest.Table(tree).Scan(string(q.Rows.Prefix), string(q.Rows.After), func(row manifest.Row) bool {
 			trace.Rows = append(trace.Rows, row)
@@ -84,6 +87,7 @@ func (q Query) Walk(tree manifest.Tree) (*Trace, error) {
 		trace.Entries, err = q.runLookups(tree)
 	}
 	if errors.Is(err, errAnswerFull) {
+		trace.Interruption, _ = errors.AsType[*manifest.InterruptedScanError](err)
 		trace.IsPartial, err = true, nil
 	}
 	return trace, err
