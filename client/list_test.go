@@ -117,7 +117,10 @@ func TestLongListingHasConcurrentPartsAndSurvivesAServerThatOmitsPages(t *testin
 		honest.ServeHTTP(writer, request)
 	})
 	reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
-	for range reader.Walk(t.Context(), "tree", 0) {
+	for _, err := range reader.Walk(t.Context(), "tree", 0) {
+		if err != nil {
+			t.Fatal(err)
+		}
 		break
 	}
 	if actual := mesh.QueryBytes.Load(); actual > 3*protocol.ShortAnswerPageBytes || partCount.Load() > 0 {
