@@ -1,0 +1,31 @@
+# The library as a facade, and its file system
+
+## Problem
+
+Package `client` was 74 files and 9,040 lines around one type, whose methods did everything from HTTP calls to staging.
+Any file could use any field, and a program that wanted one version of a tree had to pass an epoch to every call.
+The author and the testers are models.
+
+## The split
+
+| Option | For | Against |
+|---|---|---|
+| Embed internal types in `Client` | No wrappers | `go doc` shows no promoted method, and whatever the packages export for each other becomes public |
+| Aliases of internal types | Few moves | The fields lose their documentation, and the test that no internal type is exposed would have to go |
+| **Types in `client/model`, documented wrappers in `client`** | Both stay | One wrapper for each method, and one alias for each name |
+
+A program moved the declarations by a table, from the type checker's view: it exported what crossed a package, turned the methods
+outside `session` into functions, and printed every dependency that pointed upwards. There were 39 of those, such as the relay plan inside the query
+code and the table scan inside staging. It was run again on each new commit, so no concurrent edit had to be merged.
+
+The aim was that the code would not grow, and that was missed: the wrappers, aliases, comments on newly exported names and import lists
+added about 600 lines. The tests of the library stay in `client`, since they share their fixtures.
+
+## Reading ahead of `fs.WalkDir`
+
+`fs.WalkDir` with `fs.ReadFile` asks for one file at a time, so 37,000 files cost at least 37,000 round trips: 12 minutes at 20 ms.
+A snapshot therefore treats two whole reads of neighbors in the manifest as the start of a scan. Each further read earns credit for 8 times its size,
+which `ReadFiles` spends on the next files, up to 112 MiB. A random reader earns nothing, and no reader wastes more than 8 times what it reads.
+
+The first version gave up whenever the reader had moved its cursor. The listing of the next files takes one round trip, and so does the reader's next
+file, so on a busy machine it could lose that race every time. A test caught it. It now passes over the files that the reader has reached.
