@@ -19,8 +19,6 @@ const (
 	UploadRoute = "/v1/uploads"
 	// DrainingMessage is the text with status 507 from a draining server.
 	DrainingMessage = "server is draining"
-	// ResumeParameter in the query of an upload allows UploadResult.Offsets.
-	ResumeParameter = "resume"
 	// RenewParameter in the query of an upload lets a server sign again for a list of objects
 	// that it has recently checked, without hashing them again.
 	RenewParameter = "renew"
@@ -37,6 +35,13 @@ const (
 	// ProgressParameter with such a value makes a POST without a body ask how many bytes of that upload's
 	// body the server has read. The answer is an encoded integer, which is 0 if the upload is not in progress.
 	ProgressParameter = "progress"
+	// JobParameter with such a value makes a POST without a body ask for the result of an offer with sources.
+	// The answer comes when there is one, or after a second. An unknown value gets status 409.
+	JobParameter = "job"
+	// CancelParameter with JobParameter ends the fetch first. The server keeps what it has.
+	CancelParameter = "cancel"
+	// MaxUploadSources is the largest number of sources of one object.
+	MaxUploadSources = 3
 	// MaxUploadObjects is the largest number of objects in one offer.
 	MaxUploadObjects = 5000
 	// MaxUploadHeaderSize bounds an encoded [UploadHeader], in bytes.
@@ -58,6 +63,9 @@ type UploadOffer struct {
 	AllowsPurged bool `cbor:"4,keyasint,omitempty"`
 	// Condition is that of the receipt. It lets the server release its pin as soon as the save is decided.
 	Condition changeset.Condition `cbor:"5,keyasint,omitzero"`
+	// Sources is empty if the publisher sends the bytes. Otherwise it has, for each object, the indexes
+	// in the membership of the servers from which to fetch it, the preferred one first.
+	Sources [][]uint32 `cbor:"6,keyasint,omitempty"`
 }
 
 // DescribeReceipt returns the statement that a server signs for o.
@@ -78,7 +86,7 @@ type UploadHeader struct {
 	Offsets map[uint32]int64 `cbor:"3,keyasint,omitempty"`
 }
 
-// UploadResult has one of Missing, Receipt and Purged.
+// UploadResult has one of Missing, Receipt, Purged and ReceivedBytes.
 type UploadResult struct {
 	// Missing lists, in ascending order, the indexes of the objects that the server still needs.
 	// It names a repeated object once. The server keeps the others, so the publisher repeats the
@@ -90,6 +98,10 @@ type UploadResult struct {
 	Offsets map[uint32]int64 `cbor:"3,keyasint,omitempty"`
 	// Purged lists the indexes of purged objects. The server has stored none of them.
 	Purged []uint32 `cbor:"4,keyasint,omitempty"`
+	// ReceivedBytes is the progress of a server that is still fetching from the sources of the offer.
+	ReceivedBytes *int64 `cbor:"5,keyasint,omitempty"`
+	// IsDiskBusy accompanies ReceivedBytes while the server hashes stored copies or syncs new ones.
+	IsDiskBusy bool `cbor:"6,keyasint,omitempty"`
 }
 
 // EncodeUploadHeader returns the length of header's encoding, as 4 big-endian bytes, and the encoding.
@@ -138,6 +150,9 @@ func (h UploadHeader) Verify(archiveID signing.Hash) (UploadOffer, error) {
 			return UploadOffer{}, fmt.Errorf("verify upload: object %d: %w", index, err)
 		}
 	}
+	if err := h.checkSources(offer); err != nil {
+		return UploadOffer{}, err
+	}
 	for position, index := range h.Included {
 		if index >= uint32(len(offer.Objects)) || (position > 0 && index <= h.Included[position-1]) {
 			return UploadOffer{}, fmt.Errorf("verify upload: included index=%d must be ascending and less than objectCount=%d", index, len(offer.Objects))
@@ -149,4 +164,16 @@ func (h UploadHeader) Verify(archiveID signing.Hash) (UploadOffer, error) {
 		}
 	}
 	return offer, nil
+}
+
+func (h UploadHeader) checkSources(offer UploadOffer) error {
+	if len(offer.Sources) > 0 && (len(offer.Sources) != len(offer.Objects) || len(h.Included) > 0) {
+		return fmt.Errorf("verify upload: an offer with sources needs them for each of objectCount=%d objects, and includes none", len(offer.Objects))
+	}
+	for index, sources := range offer.Sources {
+		if len(sources) > MaxUploadSources {
+			return fmt.Errorf("verify upload: object %d: sourceCount=%d must be at most %d", index, len(sources), MaxUploadSources)
+		}
+	}
+	return nil
 }

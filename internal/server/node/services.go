@@ -43,7 +43,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/receiver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repairer"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -67,6 +66,7 @@ type Services struct {
 	violations *violation.Monitor
 	downloader *download.Downloader
 	inbound    *inbound.Limiter
+	uploads    *uploadService
 	locator    *catalog.Locator
 	catalog    *catalog.Ledger
 	gateway    *gateway.Gateway
@@ -261,9 +261,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 		Logger: n.logger, Metrics: s.metrics,
 	})
 	routes := http.NewServeMux()
-	routes.Handle("POST "+protocol.UploadRoute, receiver.New(receiver.Config{
-		ArchiveID: s.ArchiveID, Key: n.key, Policy: s.policy, Ledger: s.Ledger, Storage: s.Holdings, Inbound: s.inbound, Logger: n.logger, Metrics: s.metrics,
-	}))
+	s.uploads = newUploadService(n, s, routes)
 	routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
 	routes.Handle("POST "+challenge.Route, s.Auditor)
 	routes.Handle("POST "+attestation.RetainedRoute, s.Auditor.Retained)

@@ -57,9 +57,7 @@ func TestInterruptedObjectResumesAtItsOffset(t *testing.T) {
 		offset = result.Offsets[0]
 		requireEqual(t, "offset", offset, end)
 	}
-	_, result := h.postPart("", object, 0, 0)
-	requireEqual(t, "offsets for a publisher that cannot resume", len(result.Offsets), 0)
-	_, result = h.postPart("resume", object, offset, resumableSize)
+	_, result := h.postPart("resume", object, offset, resumableSize)
 	requireEqual(t, "hasReceipt", result.Receipt != nil, true)
 	stored, err := os.ReadFile(h.formatPath("objects", object))
 	requireError(t, err, nil)

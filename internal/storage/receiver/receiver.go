@@ -1,5 +1,5 @@
 // Package receiver answers the uploads of publishers: it admits an offer, streams its objects to
-// the storage, and signs the receipt. docs/design/uploads.md describes the exchange.
+// the storage from the publisher or from other holders, and signs the receipt. docs/design/uploads.md describes the exchange.
 //
 // Invariant: a receipt is signed only after each of its objects is checked, synced and pinned.
 package receiver
@@ -23,6 +23,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -30,6 +31,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/relay"
 )
 
 const (
@@ -52,7 +54,7 @@ type Storage interface {
 	BeginUpload(offer protocol.UploadOffer) *holdings.Upload
 }
 
-// Config configures a [Receiver]. Inbound, Logger and Metrics may be nil.
+// Config configures a [Receiver]. Inbound, Logger and Metrics may be nil, and so may Fetcher if no offer has sources.
 type Config struct {
 	ArchiveID signing.Hash
 	// Key signs receipts.
@@ -62,20 +64,25 @@ type Config struct {
 	Storage Storage
 	// Inbound caps the rate of uploads.
 	Inbound *inbound.Limiter
+	Fetcher *relay.Fetcher
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
 // Receiver serves [protocol.UploadRoute]. It is safe for concurrent use.
 type Receiver struct {
+	// Offers has the objects that other holders may fetch from this server.
+	Offers relay.OfferTable
+
 	config                   Config
+	jobs                     jobTable
 	slots                    *semaphore.Weighted
 	runningUploads           uploadRegistry
 	receipted                receiptedLists
 	receipts, refusedUploads prometheus.Counter
 }
 
-// New returns a receiver, which has no background work.
+// New returns a receiver. The caller calls [Receiver.Close] before it closes the storage.
 func New(config Config) *Receiver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	factory := promauto.With(config.Metrics)
@@ -85,6 +92,9 @@ func New(config Config) *Receiver {
 		refusedUploads: factory.NewCounter(prometheus.CounterOpts{Name: "mirrormesh_storage_refused_uploads_total", Help: "Uploads that were refused or failed."}),
 	}
 }
+
+// Close ends the uploads that are fetched from other holders, and refuses further ones.
+func (r *Receiver) Close() { r.jobs.close() }
 
 var errDraining = newUploadError(http.StatusInsufficientStorage, protocol.DrainingMessage)
 
@@ -146,6 +156,11 @@ func getUploadStatus(err error) int {
 }
 
 func (r *Receiver) receiveUpload(ctx context.Context, parameters url.Values, source io.Reader) (protocol.UploadResult, error) {
+	if parameters.Has(protocol.JobParameter) {
+		id := parameters.Get(protocol.JobParameter)
+		r.jobs.stopJobs(func(running *job) bool { return running.id == id && parameters.Has(protocol.CancelParameter) })
+		return r.jobs.pollJob(ctx, id)
+	}
 	body := &countingReader{source: source}
 	header, err := protocol.ReadUploadHeader(body)
 	if err != nil {
@@ -173,18 +188,41 @@ func (r *Receiver) receiveUpload(ctx context.Context, parameters url.Values, sou
 			return protocol.UploadResult{Purged: purged}, err
 		}
 	}
-	return r.storeOffer(offer, header, parameters, bufio.NewReaderSize(r.config.Inbound.LimitReader(ctx, body), uploadBufferSize))
+	// A repeated offer continues where the job of the earlier one stops.
+	objectsHash := changeset.HashObjects(offer.Objects)
+	r.jobs.stopJobs(func(running *job) bool { return running.objectsHash == objectsHash })
+	if len(offer.Sources) > 0 {
+		return protocol.UploadResult{ReceivedBytes: new(int64)}, r.startJob(parameters.Get(protocol.UploadIDParameter), objectsHash, offer)
+	}
+	isRenewal := parameters.Has(protocol.RenewParameter) && len(header.Included) == 0 && r.receipted.contains(objectsHash)
+	return r.storeOffer(offer, addsNoCopy(header, parameters), func(upload *holdings.Upload) ([]uint32, error) {
+		if isRenewal && upload.Renew() {
+			return nil, nil
+		}
+		return receiveObjects(upload, offer.Objects, header, bufio.NewReaderSize(r.config.Inbound.LimitReader(ctx, body), uploadBufferSize))
+	})
 }
 
-// storeOffer pins the objects of offer, stores those in body, and signs a receipt if none is missing.
-func (r *Receiver) storeOffer(offer protocol.UploadOffer, header protocol.UploadHeader, parameters url.Values, body io.Reader) (result protocol.UploadResult, err error) {
+// startJob stores the objects of offer from its sources, in the background.
+func (r *Receiver) startJob(id string, objectsHash signing.Hash, offer protocol.UploadOffer) error {
+	if id == "" || len(id) > protocol.MaxUploadIDLength {
+		return newUploadError(http.StatusBadRequest, "an offer with sources needs the parameter %s, of 1 to %d bytes", protocol.UploadIDParameter, protocol.MaxUploadIDLength)
+	}
+	return r.jobs.startJob(id, objectsHash, func(ctx context.Context, progress *relay.Progress) (protocol.UploadResult, error) {
+		return r.storeOffer(offer, false, func(upload *holdings.Upload) ([]uint32, error) {
+			return r.config.Fetcher.Fetch(ctx, upload, offer, progress)
+		})
+	})
+}
+
+// storeOffer pins the objects of offer, lets receive store them, and signs a receipt if it reports none missing.
+func (r *Receiver) storeOffer(offer protocol.UploadOffer, addsNoCopy bool, receive func(*holdings.Upload) (missing []uint32, _ error)) (result protocol.UploadResult, err error) {
 	upload := r.config.Storage.BeginUpload(offer)
 	defer upload.Close()
-	receipt := offer.DescribeReceipt()
-	isRenewal := parameters.Has(protocol.RenewParameter) && len(header.Included) == 0 && r.receipted.contains(receipt.ObjectsHash)
-	if !isRenewal || !upload.Renew() {
-		result.Missing, err = receiveObjects(upload, offer.Objects, header, body)
+	if !addsNoCopy {
+		defer r.Offers.AddOffer(offer.Objects)()
 	}
+	result.Missing, err = receive(upload)
 	// Complete objects are kept after an error, so that a repeat resumes.
 	err = errors.Join(err, upload.Commit())
 	if !offer.AllowsPurged { // A purge may have been certified during the upload, and may be the cause of err.
@@ -196,14 +234,13 @@ func (r *Receiver) storeOffer(offer protocol.UploadOffer, header protocol.Upload
 		upload.DiscardParts()
 	}
 	if err != nil || len(result.Missing) > 0 {
-		if parameters.Has(protocol.ResumeParameter) {
-			result.Offsets = upload.FindOffsets(result.Missing)
-		}
+		result.Offsets = upload.FindOffsets(result.Missing)
 		return result, err
 	}
-	if r.config.Storage.RefusesUploads() && !addsNoCopy(header, parameters) { // A drain that began during the upload may have finished without these objects.
+	if r.config.Storage.RefusesUploads() && !addsNoCopy { // A drain that began during the upload may have finished without these objects.
 		return result, errDraining
 	}
+	receipt := offer.DescribeReceipt()
 	r.receipted.add(receipt.ObjectsHash, offer.Objects)
 	signature := signing.Sign(r.config.Key, r.config.ArchiveID, receipt).Signature
 	r.receipts.Inc()
@@ -227,7 +264,7 @@ func (r *Receiver) admitUpload(header protocol.UploadHeader, needsNoSpace bool) 
 		err = newUploadError(http.StatusForbidden, "offer is for server=%s, and this is server=%s", offer.Server, r.config.Key.Public())
 	case offer.LastValidEpoch <= epoch || offer.LastValidEpoch > maxEpoch:
 		err = newUploadError(http.StatusConflict, "lastValidEpoch=%d must be from %d to %d", offer.LastValidEpoch, epoch+1, maxEpoch)
-	case needsNoSpace:
+	case needsNoSpace && len(offer.Sources) == 0:
 	case r.config.Storage.RefusesUploads():
 		err = errDraining
 	default:

@@ -181,7 +181,7 @@ func (t *transfer) post(ctx context.Context, header protocol.UploadHeader) (resu
 
 func (t *transfer) sendRequest(ctx context.Context, header protocol.UploadHeader, flow *Flow, id string) (protocol.UploadResult, error) {
 	body := t.newBodyReader(ctx, header, flow)
-	address := t.mirror.URL + protocol.UploadRoute + "?" + protocol.ResumeParameter + "&" + protocol.UploadIDParameter + "=" + id
+	address := t.mirror.URL + protocol.UploadRoute + "?" + protocol.UploadIDParameter + "=" + id
 	if t.renewalEpoch != 0 {
 		address += "&" + protocol.RenewParameter
 	}

@@ -48,7 +48,7 @@ func (r *Request) TryReadmit(response bandwidth.Response) bool {
 
 // admittedRouteClasses holds the POST routes that a busy link never refuses, with the class of their responses.
 var admittedRouteClasses = map[string]pacing.Class{
-	protocol.UploadRoute: pacing.Reserved, protocol.ChangesRoute: pacing.Reserved, challenge.Route: pacing.Verifying,
+	protocol.UploadRoute: pacing.Reserved, protocol.RelayRoute: pacing.Reserved, protocol.ChangesRoute: pacing.Reserved, challenge.Route: pacing.Verifying,
 }
 
 // IsAlwaysAdmitted reports whether a POST of path is never refused for lack of bandwidth.

@@ -67,7 +67,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request
 // serveFallback paces the responses of Config.Fallback.
 func (s *Server) serveFallback(r *Request, writer http.ResponseWriter, httpRequest *http.Request) {
 	if class, isAdmitted := admittedRouteClasses[r.Path]; isAdmitted && httpRequest.Method == http.MethodPost {
-		writer = &admittedResponseWriter{writer, pacedExchange{exchange: r.exchange, ctx: r.Context, limiter: s.config.Bandwidth, writeClass: class}}
+		writer = &admittedResponseWriter{writer, pacedExchange{exchange: r.exchange, ctx: r.Context, limiter: s.config.Bandwidth, writeClass: class, writesFiles: r.Path == protocol.RelayRoute}}
 	} else {
 		r.startPacing()
 		if err := r.admitMetadata(); err != nil {
@@ -78,7 +78,7 @@ func (s *Server) serveFallback(r *Request, writer http.ResponseWriter, httpReque
 		defer paced.finish()
 		writer = paced
 	}
-	if r.Socket != nil && r.Path == protocol.UploadRoute {
+	if r.Socket != nil && (r.Path == protocol.UploadRoute || r.Path == protocol.RelayRoute) {
 		httpRequest = httpRequest.WithContext(inbound.WithAdmissionHook(r.Context, r.Socket.MarkStreaming))
 	}
 	if r.Path != httpRequest.URL.Path {

@@ -21,8 +21,9 @@ type pacedExchange struct {
 	ctx         context.Context
 	limiter     *bandwidth.Limiter
 	reportsLoad bool
-	// writeClass is the class of each write without hasLength.
-	writeClass pacing.Class
+	// writeClass is the class of each write without hasLength. With writesFiles it counts against the monthly cap.
+	writeClass  pacing.Class
+	writesFiles bool
 
 	// These are the results of the last admission.
 	flow          *bandwidth.Flow
@@ -74,7 +75,7 @@ func (e *pacedExchange) sendParts(length int64, send func(offset, length int64) 
 	}
 	flow := e.flow
 	if !e.hasLength {
-		flow = e.limiter.NewFlow(bandwidth.Response{Class: e.writeClass, SizeBytes: length})
+		flow = e.limiter.NewFlow(bandwidth.Response{Class: e.writeClass, SizeBytes: length, IsFile: e.writesFiles})
 	}
 	for sentBytes < length && e.err == nil {
 		var partLength int64

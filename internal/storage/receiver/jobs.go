@@ -1,0 +1,104 @@
+package receiver
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/relay"
+)
+
+const (
+	// maxJobCount bounds the running jobs, and maxEndedJobCount the results that wait for their publishers.
+	maxJobCount      = 64
+	maxEndedJobCount = 512
+	// jobPollTimeout is how long the question about a running job waits for its end.
+	jobPollTimeout = time.Second
+)
+
+// job is an upload whose bytes come from other holders. It outlasts the publisher's request.
+type job struct {
+	id          string
+	objectsHash signing.Hash
+	progress    relay.Progress
+	cancel      context.CancelFunc
+	// done is closed once result and err are set.
+	done   chan struct{}
+	result protocol.UploadResult
+	err    error
+}
+
+// jobTable holds the jobs, oldest first. The zero value is usable.
+type jobTable struct {
+	mutex          sync.Mutex
+	running, ended []*job
+	isClosed       bool
+}
+
+// startJob runs store in the background.
+func (t *jobTable) startJob(id string, objectsHash signing.Hash, store func(context.Context, *relay.Progress) (protocol.UploadResult, error)) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed || len(t.running) == maxJobCount {
+		return newUploadError(http.StatusServiceUnavailable, "server is stopping, or busy with %d relayed uploads", maxJobCount)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &job{id: id, objectsHash: objectsHash, cancel: cancel, done: make(chan struct{})}
+	t.running = append(t.running, started)
+	go func() {
+		defer close(started.done)
+		defer cancel()
+		started.result, started.err = store(ctx, &started.progress)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.running = slices.DeleteFunc(t.running, func(other *job) bool { return other == started })
+		t.ended = append(t.ended[max(0, len(t.ended)+1-maxEndedJobCount):], started)
+	}()
+	return nil
+}
+
+// stopJobs returns once the running jobs that isSelected accepts have committed what they have.
+func (t *jobTable) stopJobs(isSelected func(*job) bool) {
+	t.mutex.Lock()
+	selected := slices.DeleteFunc(slices.Clone(t.running), func(running *job) bool { return !isSelected(running) })
+	t.mutex.Unlock()
+	for _, running := range selected {
+		running.cancel()
+	}
+	for _, running := range selected {
+		<-running.done
+	}
+}
+
+func (t *jobTable) close() {
+	t.mutex.Lock()
+	t.isClosed = true
+	t.mutex.Unlock()
+	t.stopJobs(func(*job) bool { return true })
+}
+
+// pollJob answers [protocol.JobParameter].
+func (t *jobTable) pollJob(ctx context.Context, id string) (protocol.UploadResult, error) {
+	t.mutex.Lock()
+	jobs := slices.Concat(t.running, t.ended)
+	t.mutex.Unlock()
+	index := slices.IndexFunc(jobs, func(known *job) bool { return known.id == id })
+	if index < 0 {
+		return protocol.UploadResult{}, newUploadError(http.StatusConflict, "this server has no such job")
+	}
+	polled := jobs[index]
+	select {
+	case <-polled.done:
+	case <-time.After(jobPollTimeout):
+	case <-ctx.Done():
+	}
+	if wakeup.IsClosed(polled.done) {
+		return polled.result, polled.err
+	}
+	return protocol.UploadResult{ReceivedBytes: new(polled.progress.ReceivedBytes.Load()), IsDiskBusy: polled.progress.DiskTaskCount.Load() > 0}, nil
+}

@@ -1,0 +1,251 @@
+package relay
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+const (
+	// requestBytes is about what one connection delivers in a round trip. Smaller objects share a request of that size, and a larger one is divided.
+	requestBytes = 2 << 20
+	// A fetch requests what this server's link carries in windowDuration, which covers two long round trips. More would only fill its queue.
+	windowDuration                         = 500 * time.Millisecond
+	minConnectionCount, maxConnectionCount = 2, 32
+	// maxPieceCount bounds the buffers of all fetches. Without one, a large object is read from a single connection.
+	maxPieceCount     = 64
+	receiveBufferSize = 64 << 10
+)
+
+// Fetcher reads the objects of an offer from the sources that it names. All fields but Inbound are required. It is safe for concurrent use.
+type Fetcher struct {
+	ArchiveID signing.Hash
+	Key       signing.PrivateKey
+	// HTTPClient must open a connection for each concurrent request, and follow no redirect.
+	HTTPClient *http.Client
+	// FindPeer returns the address of the server with an index in the membership, if that may be contacted.
+	FindPeer func(serverIndex uint32) (download.Mirror, bool)
+	// GetLinkMbit returns this server's certified link rate, or 0.
+	GetLinkMbit func() int
+	Inbound     *inbound.Limiter
+
+	pieceCount atomic.Int64
+}
+
+func (f *Fetcher) computeConnectionLimit() int64 {
+	windowBytes := int64(float64(f.GetLinkMbit()) * 1e6 / 8 * windowDuration.Seconds())
+	return min(max(cmp.Or(windowBytes, math.MaxInt64)/requestBytes, minConnectionCount), maxConnectionCount)
+}
+
+// openRanges uses up to connectionCount connections. Several need a single range.
+func (f *Fetcher) openRanges(ctx context.Context, source *peer, ranges []protocol.RelayRange, connectionCount int64) (_ io.ReadCloser, release func()) {
+	for {
+		usedCount := f.pieceCount.Load()
+		count := min(connectionCount, maxPieceCount-usedCount)
+		if count < 2 {
+			return f.openStream(ctx, source, ranges...), func() {}
+		}
+		if f.pieceCount.CompareAndSwap(usedCount, usedCount+count) {
+			return f.openPieces(ctx, source, ranges[0], count), func() { f.pieceCount.Add(-count) }
+		}
+	}
+}
+
+// Progress describes a running fetch.
+type Progress struct {
+	ReceivedBytes atomic.Int64
+	// DiskTaskCount counts the tasks that hash stored copies, or commit.
+	DiskTaskCount atomic.Int32
+}
+
+// task is one request: objects of the offer, by ascending index, that have the same next source.
+type task struct {
+	source    *peer
+	indexes   []uint32
+	byteCount int64
+}
+
+func (t task) countConnections(limit int64) int64 {
+	return min(max(1, (t.byteCount+requestBytes-1)/requestBytes), limit)
+}
+
+// outcome is the end of a task, whose indexes are those of the objects that it has not stored.
+type outcome struct {
+	task
+	// isRefused means that the source has failed in a way that a repetition would not change.
+	isRefused bool
+	// err is a failure of this server's storage.
+	err error
+}
+
+// fetch is one call of [Fetcher.Fetch].
+type fetch struct {
+	*Fetcher
+	upload   *holdings.Upload
+	objects  []content.Object
+	progress *Progress
+	// sources has the remaining sources of each object, the next one first.
+	sources         [][]*peer
+	queue           []task
+	missing         []uint32
+	connectionLimit int64
+}
+
+// Fetch stores and commits each object of offer through upload. It asks the sources of an object in turn, and continues
+// at the offset that it has reached. missing lists the objects that all their sources have refused or falsified, or that
+// remain when ctx ends or nothing has arrived for a minute. An error is a failure of the storage.
+func (f *Fetcher) Fetch(ctx context.Context, upload *holdings.Upload, offer protocol.UploadOffer, progress *Progress) (missing []uint32, firstErr error) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	state := &fetch{Fetcher: f, upload: upload, objects: offer.Objects, progress: progress, connectionLimit: f.computeConnectionLimit()}
+	state.enqueueObjects(state.resolveSources(offer.Sources))
+	outcomes, connectionCount := make(chan outcome), int64(0)
+	progressTime, progressBytes := time.Now(), int64(0)
+	for len(state.queue) > 0 || connectionCount > 0 {
+		for ; len(state.queue) > 0 && connectionCount+state.queue[0].countConnections(state.connectionLimit) <= state.connectionLimit; state.queue = state.queue[1:] {
+			next := state.queue[0]
+			connectionCount += next.countConnections(state.connectionLimit)
+			tasks.Go(func() { outcomes <- state.runTask(ctx, next) })
+		}
+		ended := <-outcomes
+		connectionCount -= ended.countConnections(state.connectionLimit)
+		if byteCount := progress.ReceivedBytes.Load(); byteCount > progressBytes || len(ended.indexes) == 0 {
+			progressTime, progressBytes = time.Now(), byteCount
+		}
+		if ended.err != nil || time.Since(progressTime) > idleTimeout {
+			cancel()
+		}
+		if firstErr == nil {
+			firstErr = ended.err
+		}
+		state.replaceSource(ended, ctx.Err() != nil)
+	}
+	slices.Sort(state.missing)
+	return state.missing, firstErr
+}
+
+// resolveSources returns the first index of each object.
+func (f *fetch) resolveSources(serverIndexes [][]uint32) (indexes []uint32) {
+	peers, isSeen := map[uint32]*peer{}, make(map[content.Object]bool, len(f.objects))
+	f.sources = make([][]*peer, len(f.objects))
+	for index, object := range f.objects {
+		if isSeen[object] {
+			continue
+		}
+		isSeen[object], indexes = true, append(indexes, uint32(index))
+		for _, serverIndex := range serverIndexes[index] {
+			if peers[serverIndex] == nil {
+				if mirror, isFound := f.FindPeer(serverIndex); isFound {
+					peers[serverIndex] = &peer{Mirror: mirror, progress: f.progress}
+				}
+			}
+			if source := peers[serverIndex]; source != nil {
+				f.sources[index] = append(f.sources[index], source)
+			}
+		}
+	}
+	return indexes
+}
+
+// enqueueObjects keeps the queue in the order of the offer, in which the objects arrive at their sources.
+func (f *fetch) enqueueObjects(indexes []uint32) {
+	openTasks := map[*peer]int{}
+	for _, index := range indexes {
+		if len(f.sources[index]) == 0 {
+			f.missing = append(f.missing, index)
+			continue
+		}
+		source, size := f.sources[index][0], f.objects[index].Size
+		position, isOpen := openTasks[source]
+		if !isOpen || f.queue[position].byteCount+size > requestBytes || len(f.queue[position].indexes) == protocol.MaxRelayRanges {
+			position, f.queue = len(f.queue), append(f.queue, task{source: source})
+			openTasks[source] = position
+		}
+		f.queue[position].indexes = append(f.queue[position].indexes, index)
+		f.queue[position].byteCount += size
+	}
+	slices.SortFunc(f.queue, func(left, right task) int { return int(left.indexes[0]) - int(right.indexes[0]) })
+}
+
+// replaceSource passes the remaining objects of a task to their next sources. A silent one is asked again after the others.
+func (f *fetch) replaceSource(ended outcome, isStopping bool) {
+	for _, index := range ended.indexes {
+		f.sources[index] = f.sources[index][1:]
+		if isStopping {
+			f.sources[index] = nil
+		} else if !ended.isRefused {
+			f.sources[index] = append(f.sources[index], ended.source)
+		}
+	}
+	f.enqueueObjects(ended.indexes)
+}
+
+func (f *fetch) runTask(ctx context.Context, next task) outcome {
+	result := outcome{task: next}
+	if ctx.Err() != nil {
+		return result
+	}
+	f.progress.DiskTaskCount.Add(1)
+	defer f.progress.DiskTaskCount.Add(-1)
+	upload := f.upload.Fork()
+	// The publisher may have sent an object itself, after its sources had failed.
+	result.indexes = slices.DeleteFunc(slices.Clone(next.indexes), func(index uint32) bool {
+		isStored, err := upload.AddStored(f.objects[index])
+		result.err = errors.Join(result.err, err)
+		return isStored
+	})
+	if result.err == nil && len(result.indexes) > 0 {
+		f.receiveObjects(ctx, upload, &result)
+	}
+	result.err = errors.Join(result.err, upload.Commit())
+	return result
+}
+
+// receiveObjects requests the objects of result, and removes from it those that it has stored.
+func (f *fetch) receiveObjects(ctx context.Context, upload *holdings.Upload, result *outcome) {
+	f.progress.DiskTaskCount.Add(-1)
+	defer f.progress.DiskTaskCount.Add(1)
+	offsets := upload.FindOffsets(result.indexes)
+	ranges := make([]protocol.RelayRange, len(result.indexes))
+	for position, index := range result.indexes {
+		ranges[position] = protocol.RelayRange{ID: f.objects[index].ID, Start: offsets[index], End: f.objects[index].Size}
+	}
+	source, release := f.openRanges(ctx, result.source, ranges, result.countConnections(f.connectionLimit))
+	defer release()
+	defer func() { _ = source.Close() }()
+	body := bufio.NewReaderSize(source, receiveBufferSize)
+	var err error
+	for err == nil && len(result.indexes) > 0 {
+		index := result.indexes[0]
+		if f.objects[index].Size > 0 { // Until a byte arrives, the received part of the object stays available to the publisher.
+			_, err = body.Peek(1)
+		}
+		if err == nil {
+			err = upload.Receive(f.objects[index], offsets[index], body)
+		}
+		if err == nil {
+			result.indexes = result.indexes[1:]
+		}
+	}
+	_, isSourceError := errors.AsType[sourceError](err)
+	if result.isRefused = errors.Is(err, errRefused) || errors.Is(err, content.ErrMismatch); !result.isRefused && !isSourceError && !errors.Is(err, holdings.ErrPartLost) {
+		result.err = err
+	}
+}
