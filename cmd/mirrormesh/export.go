@@ -23,7 +23,7 @@ var listWriters = map[string]func(export.Listing, io.Writer) error{
 
 type exportFlags struct {
 	output, baseURL string
-	epoch           uint64
+	selection       selectionFlags
 }
 
 func newExportCommand(global *globalOptions) *cobra.Command {
@@ -41,24 +41,20 @@ name the content, so they never return other bytes. A bag lists its payload in f
 		Args:      cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			format := arguments[0]
-			directory, err := parseDirectoryArgument(append(arguments, "")[1])
-			if err != nil {
-				return err
-			}
 			if listWriters[format] == nil && (format != "bag" || flags.output == "") {
 				return newUsageError("format %q must be sha256sum, pooch or datalad, or bag with --output", format)
 			}
 			if err := checkOutputFile(flags.output); err != nil {
 				return err
 			}
-			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
-				return flags.run(command, archive, format, directory)
+			return flags.selection.run(global, command, append(arguments, "")[1], func(archive *client.Client, found selectedFiles) error {
+				return flags.run(command, archive, format, found)
 			})
 		},
 	}
 	command.Flags().StringVarP(&flags.output, "output", "o", "", "the `FILE` to write, or the new directory of a bag (default: standard output)")
 	command.Flags().StringVar(&flags.baseURL, "url", "", "the server or gateway `URL` to point to (default: the archive's address, else a verified server)")
-	addEpochFlag(command, &flags.epoch)
+	flags.selection.addTo(command, totalsOnlyUsage)
 	return command
 }
 
@@ -77,7 +73,10 @@ func (f exportFlags) selectBaseURL(ctx context.Context, archive *client.Client, 
 	return address, nil
 }
 
-func (f exportFlags) run(command *cobra.Command, archive *client.Client, format, directory string) (err error) {
+func (f exportFlags) run(command *cobra.Command, archive *client.Client, format string, found selectedFiles) (err error) {
+	if found.file != nil {
+		return fmt.Errorf("directory %q: %w: it is a file", found.directory, client.ErrNotFound)
+	}
 	f.output, err = resolveParentSegments(f.output)
 	if err != nil {
 		return fmt.Errorf("find the output directory: %w", err)
@@ -86,28 +85,23 @@ func (f exportFlags) run(command *cobra.Command, archive *client.Client, format,
 	if err != nil {
 		return err
 	}
-	selected, err := archive.SelectEpoch(command.Context(), f.epoch)
-	if err == nil && selected.FileCount == 0 {
-		err = checkEmptyRoot(selected)
-	}
-	if err != nil {
-		return err
-	}
-	epoch := selected.Number
 	retired := retiredWarning{diagnostics: command.ErrOrStderr()}
 	defer retired.printOmittedCount()
 	listing := export.Listing{BaseURL: baseURL, Files: func(yield func(client.File, error) bool) {
-		for file, err := range archive.Walk(command.Context(), directory, epoch) {
+		for file, err := range found.files {
 			retired.checkFile(&file)
-			file.Path = strings.TrimPrefix(file.Path, directory+"/")
-			if !yield(file, selected.ConvertMiss(err)) {
+			file.Path = strings.TrimPrefix(file.Path, found.directory+"/")
+			if !yield(file, err) {
 				return
 			}
+		}
+		if err := found.selector.CheckPathsFound(); err != nil { // An incomplete list is not written to a file.
+			yield(client.File{}, err)
 		}
 	}}
 	switch {
 	case format == "bag":
-		return listing.WriteBag(f.output, fmt.Sprintf("mirrormesh:%s/%d/%s", archive.ArchiveID(), epoch, directory))
+		return listing.WriteBag(f.output, fmt.Sprintf("mirrormesh:%s/%d/%s", archive.ArchiveID(), found.epoch.Number, found.directory))
 	case f.output == "" || f.output == "-":
 		return listWriters[format](listing, command.OutOrStdout())
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/localcopy"
 )
 
@@ -23,9 +25,10 @@ type getOptions struct {
 	*globalOptions
 	output             string
 	recursive, isQuiet bool
-	deletesExtra       bool
+	rehashes           bool
 	rangeText          string
-	jobCount           int
+	selection          selectionFlags
+	tree               localcopy.DownloadOptions
 	read               client.ReadOptions
 }
 
@@ -34,6 +37,7 @@ type getResult struct {
 	Output              string `json:"output"`
 	DownloadedByteCount int64  `json:"downloaded_byte_count"`
 	Mirror              string `json:"mirror,omitempty"`
+	IsUnchanged         bool   `json:"unchanged,omitempty"`
 }
 
 func newGetCommand(global *globalOptions) *cobra.Command {
@@ -43,49 +47,77 @@ func newGetCommand(global *globalOptions) *cobra.Command {
 		Short: "Download a file or a directory, verifying every byte",
 		Long: `Download a file or a directory, verifying every byte.
 
-REFERENCE is a path, blake3:HEX or sha256:HEX. A file gets its final name only
-when all of it is verified. Repeat an interrupted command to resume it.
-With -r, OUTPUT receives the contents of the directory: correct files are kept,
-others are replaced, and nothing is deleted without --delete. A private key is
-never replaced or deleted, unless the archive itself has published it.`,
+REFERENCE is a path, blake3:HEX, sha256:HEX or a URL that publish has printed.
+A file gets its final name only when all of it is verified. Correct local files
+are kept, and others are replaced. Repeat a command to resume or to update.
+With -r, OUTPUT receives the contents of the directory, and nothing is deleted
+without --delete. A selection implies -r. A private key is never replaced or
+deleted, unless the archive itself has published it.`,
 		Example: `  mirrormesh get surveys/2026/results.csv
   mirrormesh get -r surveys/2026 -o copy
+  mirrormesh get -r surveys --include '*.csv' --exclude drafts/ --dry-run
   mirrormesh get surveys/2026/results.csv --range 0-1023 -o -`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: global.completeArchivePath,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := options.validate(); err != nil {
+			reference, err := options.applyCitation(command, arguments[0])
+			if err == nil {
+				err = options.selection.parse(command)
+			}
+			if err == nil {
+				err = options.validate(command)
+			}
+			if err != nil {
 				return err
 			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 				if options.recursive {
-					return options.downloadTree(command, archive, arguments[0])
+					return options.downloadTree(command, archive, reference)
 				}
-				return options.downloadFile(command, archive, arguments[0])
+				return options.downloadFile(command, archive, reference)
 			})
 		},
 	}
 	flags := command.Flags()
 	flags.StringVarP(&options.output, "output", "o", "", "file or directory to write, or - for standard output (default: the last path segment)")
 	flags.BoolVarP(&options.recursive, "recursive", "r", false, "download every file under a directory")
-	flags.BoolVar(&options.deletesExtra, "delete", false, "with -r and -o, delete every file in OUTPUT that the directory lacks, once all others are downloaded")
+	flags.BoolVar(&options.tree.DeletesExtra, "delete", false, "with -r and -o, delete every selected file in OUTPUT that the directory lacks, once all others are downloaded")
 	flags.StringVar(&options.rangeText, "range", "", "download only bytes `FIRST-LAST`, FIRST- or -LENGTH")
-	flags.IntVarP(&options.jobCount, "jobs", "j", localcopy.SelectWorkerCount(), "largest number of files to download at once")
+	flags.IntVarP(&options.tree.JobCount, "jobs", "j", 0, "largest number of files to download at once (default: as many as fill the link)")
+	flags.BoolVar(&options.rehashes, "rehash", false, "read every local file, even if its size, times and inode are unchanged since it was hashed")
 	flags.BoolVarP(&options.isQuiet, "quiet", "q", false, "print no progress and no summary")
-	addEpochFlag(command, &options.read.Epoch)
+	options.selection.addTo(command, "change nothing, and print what would be downloaded and deleted")
 	return command
 }
 
-func (o *getOptions) validate() (err error) {
+// applyCitation returns the reference that argument stands for, and sets the options that a URL implies.
+func (o *getOptions) applyCitation(command *cobra.Command, argument string) (string, error) {
+	if !isURL(argument) {
+		return argument, nil
+	}
+	cited, err := parseCitation(argument)
+	o.recursive = o.recursive || cited.isDirectory
+	if flagEpoch := o.selection.epoch; err == nil && cited.epochText != "" {
+		if err = withExitCode(exitUsage, command.Flags().Set("epoch", cited.epochText)); err == nil && flagEpoch != 0 && flagEpoch != o.selection.epoch {
+			err = newUsageError("--epoch=%d differs from epoch=%d of the URL", flagEpoch, o.selection.epoch)
+		}
+	}
+	return cited.reference, err
+}
+
+func (o *getOptions) validate(command *cobra.Command) (err error) {
+	o.recursive = o.recursive || o.selection.selector != nil
 	switch {
 	case o.recursive && (o.rangeText != "" || o.output == "-"):
-		return newUsageError("-r cannot be combined with --range or -o -")
-	case o.deletesExtra && (!o.recursive || o.output == ""):
+		return newUsageError("-r, or a selection, cannot be combined with --range or -o -")
+	case o.selection.isDryRun && (o.rangeText != "" || o.output == "-"):
+		return newUsageError("--dry-run cannot be combined with --range or -o -")
+	case o.tree.DeletesExtra && (!o.recursive || o.output == ""):
 		return newUsageError("--delete needs -r, and -o to name the directory that it deletes from")
 	case o.json && o.output == "-":
 		return newUsageError("--json cannot be combined with -o -, since both use standard output")
-	case o.jobCount < 1 || o.jobCount > localcopy.MaxWorkerCount:
-		return newUsageError("--jobs=%d must be from 1 to %d", o.jobCount, localcopy.MaxWorkerCount)
+	case command.Flags().Changed("jobs") && o.tree.JobCount < 1:
+		return newUsageError("--jobs=%d must be at least 1", o.tree.JobCount)
 	case o.rangeText != "":
 		o.read.Range, err = client.ParseRange(o.rangeText)
 	}
@@ -99,28 +131,29 @@ func (o *getOptions) selectDiagnostics(command *cobra.Command) io.Writer {
 	return command.ErrOrStderr()
 }
 
-func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client, reference string) error {
+func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client, reference string) (err error) {
 	ctx := command.Context()
-	read := func(ctx context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
-		return archive.Read(ctx, reference, options, output)
-	}
 	if strings.HasSuffix(reference, "/") {
 		return newUsageError("%q names a directory; add -r to download it", reference)
 	}
-	var result client.ReadResult
-	var outputPath string
-	var err error
+	o.read.Epoch = o.selection.epoch
+	if o.selection.tag != "" {
+		snapshot, err := archive.OpenSnapshot(ctx, client.SnapshotOptions{Directory: unescapePath(reference), Tag: o.selection.tag})
+		if err != nil {
+			return err
+		}
+		o.read.Epoch = snapshot.Epoch().Number
+	}
 	o.output, err = resolveParentSegments(o.output)
 	if err != nil {
 		return fmt.Errorf("find the output directory: %w", err)
 	}
+	var result localcopy.FileResult
+	var outputPath string
 	if o.output == "-" {
-		_, err = read(ctx, o.read, command.OutOrStdout())
-	} else {
-		outputPath, err = selectOutputPath(o.output, reference)
-		if err == nil {
-			result, err = o.saveFile(command, archive, read, outputPath)
-		}
+		_, err = archive.Read(ctx, reference, o.read, command.OutOrStdout())
+	} else if outputPath, err = selectOutputPath(o.output, reference); err == nil {
+		result, err = o.saveFile(command, archive, reference, outputPath)
 	}
 	if (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)) && isDirectory(ctx, archive, reference, o.read.Epoch) {
 		return newUsageError("%q is a directory; add -r to download it", reference)
@@ -128,10 +161,25 @@ func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client
 	if err != nil || o.output == "-" {
 		return err
 	}
-	if o.json {
-		return printJSON(command.OutOrStdout(), getResult{result.File, outputPath, result.ByteCount, result.MirrorURL})
+	return o.printFileResult(command, archive, outputPath, result)
+}
+
+func (o *getOptions) printFileResult(command *cobra.Command, archive *client.Client, outputPath string, result localcopy.FileResult) error {
+	switch {
+	case o.selection.isDryRun:
+		summary := localcopy.Summary{FileCount: 1, UnchangedCount: 1}
+		if !result.IsUnchanged {
+			summary.UnchangedCount, summary.DownloadedByteCount = 0, result.File.Size
+			o.printPlannedChange(command.OutOrStdout(), outputPath, false)
+		}
+		return o.printSummary(command, cmp.Or(o.read.Epoch, archive.Epoch().Number), outputPath, summary)
+	case o.json:
+		return printJSON(command.OutOrStdout(), getResult{result.File, outputPath, result.ByteCount, result.MirrorURL, result.IsUnchanged})
+	case result.IsUnchanged:
+		printLine(o.selectDiagnostics(command), "Kept %s: it is already correct", escapeText(outputPath))
+	default:
+		printLine(o.selectDiagnostics(command), "Saved %s: %s downloaded and verified", escapeText(outputPath), formatBytes(result.ByteCount))
 	}
-	printLine(o.selectDiagnostics(command), "Saved %s: %s downloaded and verified", escapeText(outputPath), formatBytes(result.ByteCount))
 	return nil
 }
 
@@ -163,22 +211,31 @@ func selectOutputPath(output, reference string) (string, error) {
 	return filepath.Join(output, name), nil
 }
 
-func (o *getOptions) saveFile(command *cobra.Command, archive *client.Client, read localcopy.ReadFunc, outputPath string) (client.ReadResult, error) {
-	if durable.IsStream(outputPath) && outputPath == o.output {
+func (o *getOptions) saveFile(command *cobra.Command, archive *client.Client, reference, outputPath string) (result localcopy.FileResult, err error) {
+	ctx, name := command.Context(), filepath.Base(outputPath)
+	if durable.IsStream(outputPath) && outputPath == o.output && !o.selection.isDryRun {
 		stream, err := durable.OpenStream(outputPath)
 		if err != nil {
-			return client.ReadResult{}, err
+			return result, err
 		}
-		result, err := read(command.Context(), o.read, stream)
+		result.ReadResult, err = archive.Read(ctx, reference, o.read, stream)
 		return result, errors.Join(err, stream.Close())
 	}
-	directory, err := openOutputDirectory(filepath.Dir(outputPath))
+	directory, closeDirectory, err := o.openOutputDirectory(filepath.Dir(outputPath))
 	if err != nil {
-		return client.ReadResult{}, err
+		return result, err
 	}
-	defer func() { _ = directory.Close() }()
-	if err := localcopy.CheckReplaceable(command.Context(), archive, directory, filepath.Base(outputPath)); err != nil {
-		return client.ReadResult{}, err
+	defer closeDirectory()
+	cache := hashcache.OpenForOneFile(findCacheDirectory(), filepath.Dir(outputPath))
+	defer cache.Close()
+	comparer := localcopy.Comparer{Cache: cache, Rehashes: o.rehashes, ChecksSHA256: strings.HasPrefix(reference, "sha256:")}
+	if o.selection.isDryRun {
+		result.File, err = archive.Resolve(ctx, reference, o.read.Epoch)
+		result.IsUnchanged = err == nil && directory != nil && comparer.IsSaved(ctx, directory, name, result.File)
+		if err == nil && !result.IsUnchanged && result.File.RetiredEpoch != 0 {
+			err = &client.RetiredError{File: result.File}
+		}
+		return result, err
 	}
 	progress := startProgress(o.selectDiagnostics(command), "Downloading")
 	defer progress.stop()
@@ -189,12 +246,8 @@ func (o *getOptions) saveFile(command *cobra.Command, archive *client.Client, re
 		progress.totalByteCount.Store(length)
 		return 0, err
 	}
-	return localcopy.SaveFile(command.Context(), read, options, directory, filepath.Base(outputPath), progress)
-}
-
-func openOutputDirectory(path string) (*os.Root, error) {
-	if err := os.MkdirAll(path, 0o777); err != nil {
-		return nil, fmt.Errorf("create the output directory: %w", err)
-	}
-	return os.OpenRoot(path)
+	return localcopy.FileDownload{
+		Read: localcopy.NewReferenceReader(archive, reference), Options: options, Directory: directory, Path: name, Comparer: comparer, Observer: progress,
+		CheckReplaceable: func() error { return localcopy.CheckReplaceable(ctx, archive, cache, directory, name, name) },
+	}.Save(ctx)
 }

@@ -1,21 +1,22 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/localcopy"
 )
-
-// maxDownloadThreadCount threads verify faster than any link. More only add wakeups.
-const maxDownloadThreadCount = 8
 
 func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client, directory string) error {
 	ctx := command.Context()
@@ -23,79 +24,131 @@ func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client
 	if err != nil {
 		return err
 	}
-	epoch := o.read.Epoch
-	if o.deletesExtra {
+	if o.tree.DeletesExtra {
 		newest, err := archive.Refresh(ctx)
 		if err != nil {
 			return fmt.Errorf("--delete needs a confirmed epoch, so nothing was changed: %w", err)
 		}
-		epoch = cmp.Or(epoch, newest.Number)
+		if o.selection.tag == "" {
+			o.selection.epoch = cmp.Or(o.selection.epoch, newest.Number)
+		}
 	}
-	epoch, file, err := locatePath(ctx, archive, directory, epoch)
+	found, err := o.selection.locate(ctx, archive, directory)
+	defer found.close()
 	isAbsent := errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)
-	if o.deletesExtra && file != nil && (err == nil || isAbsent) {
+	if o.tree.DeletesExtra && found.file != nil && (err == nil || isAbsent) {
 		// --delete applies to a path that is no directory only if it once was one, so a misspelled name deletes nothing.
-		wasRetired, lookupErr := archive.HasRetiredFiles(ctx, directory, epoch)
+		wasRetired, lookupErr := archive.HasRetiredFiles(ctx, directory, found.epoch.Number)
 		switch {
 		case lookupErr != nil:
 			return lookupErr
 		case wasRetired && isAbsent:
-			summary, deleteErr := o.saveTree(command, archive, localcopy.Tree{Files: func(func(client.File, error) bool) {}})
-			printLine(o.selectDiagnostics(command), "Deleted %d files of the retired or deleted directory", summary.DeletedCount)
+			summary, deleteErr := o.saveTree(command, archive, found)
+			printLine(o.selectDiagnostics(command), "%s %d files of the retired or deleted directory", o.selectVerb("Deleted", "Would delete"), summary.DeletedCount)
 			return cmp.Or(deleteErr, err)
 		case wasRetired:
-			files := func(yield func(client.File, error) bool) { yield(*file, nil) }
-			return o.saveAndReportTree(command, archive, localcopy.Tree{Files: files, Directory: path.Dir(directory)}, epoch)
+			found.directory = path.Dir(directory)
+			return o.saveAndReportTree(command, archive, found)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	if file != nil {
+	if found.file != nil {
 		if o.output != "" {
 			o.output += string(filepath.Separator)
 		}
 		return o.downloadFile(command, archive, directory)
 	}
 	if o.output == "" {
-		o.output, err = filepath.Localize(path.Base(directory))
+		o.output, err = filepath.Localize(path.Base(found.directory))
 		if err != nil {
 			return newUsageError("%q does not end in a valid local directory name; name one with -o", directory)
 		}
 	}
-	return o.saveAndReportTree(command, archive, localcopy.Tree{Files: archive.Walk(ctx, directory, epoch), Directory: directory}, epoch)
+	return o.saveAndReportTree(command, archive, found)
 }
 
-// saveTree downloads tree.Files, which are under tree.Directory, to o.output.
-func (o *getOptions) saveTree(command *cobra.Command, archive *client.Client, tree localcopy.Tree) (localcopy.Summary, error) {
-	local, err := openOutputDirectory(o.output)
+func (o *getOptions) selectVerb(performed, planned string) string {
+	if o.selection.isDryRun {
+		return planned
+	}
+	return performed
+}
+
+// openOutputDirectory creates path. For --dry-run it returns nil instead.
+func (o *getOptions) openOutputDirectory(path string) (_ *os.Root, closeRoot func(), _ error) {
+	if !o.selection.isDryRun {
+		if err := os.MkdirAll(path, 0o777); err != nil {
+			return nil, nil, fmt.Errorf("create the output directory: %w", err)
+		}
+	}
+	root, err := os.OpenRoot(path)
+	if o.selection.isDryRun && errors.Is(err, fs.ErrNotExist) {
+		return nil, func() {}, nil
+	}
+	return root, func() { _ = root.Close() }, err // Nothing is written through a directory handle.
+}
+
+// saveTree downloads found to o.output, or prints what that would change.
+func (o *getOptions) saveTree(command *cobra.Command, archive *client.Client, found selectedFiles) (localcopy.Summary, error) {
+	local, closeLocal, err := o.openOutputDirectory(o.output)
 	if err != nil {
 		return localcopy.Summary{}, err
 	}
-	defer func() { _ = local.Close() }()
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxDownloadThreadCount)))
-	progress := startProgress(o.selectDiagnostics(command), "Downloading")
+	defer closeLocal()
+	cache := hashcache.Open(findCacheDirectory(), o.output)
+	defer cache.Close()
+	progress := startProgress(o.selectDiagnostics(command), o.selectVerb("Downloading", "Comparing"))
 	defer progress.stop()
-	tree.Local, tree.WorkerCount, tree.Observer = local, o.jobCount, progress
-	return tree.Download(command.Context(), archive, o.deletesExtra)
+	tree := localcopy.Tree{
+		Files: found.files, Directory: found.directory, Selector: found.selector,
+		Local: local, Comparer: localcopy.Comparer{Cache: cache, Rehashes: o.rehashes}, Observer: progress,
+	}
+	if !o.selection.isDryRun {
+		return tree.Download(command.Context(), archive, o.tree)
+	}
+	changes := bufio.NewWriter(command.OutOrStdout())
+	summary, err := tree.Plan(command.Context(), archive, o.tree, func(path string, isDeleted bool) { o.printPlannedChange(changes, path, isDeleted) })
+	return summary, errors.Join(err, changes.Flush())
 }
 
-func (o *getOptions) saveAndReportTree(command *cobra.Command, archive *client.Client, tree localcopy.Tree, epoch uint64) error {
-	summary, err := o.saveTree(command, archive, tree)
+func (o *getOptions) printPlannedChange(output io.Writer, path string, isDeleted bool) {
+	switch {
+	case o.json || o.isQuiet:
+	case isDeleted:
+		printLine(output, "delete    %s", escapeText(path))
+	default:
+		printLine(output, "download  %s", escapeText(path))
+	}
+}
+
+func (o *getOptions) saveAndReportTree(command *cobra.Command, archive *client.Client, found selectedFiles) error {
+	summary, err := o.saveTree(command, archive, found)
 	if err != nil {
 		return err
 	}
+	o.selection.warnOfUnusedIncludes(command)
+	return o.printSummary(command, found.epoch.Number, o.output, summary)
+}
+
+func (o *getOptions) printSummary(command *cobra.Command, epoch uint64, outputPath string, summary localcopy.Summary) error {
 	if o.json {
 		return printJSON(command.OutOrStdout(), struct {
-			Epoch  uint64 `json:"epoch"`
-			Output string `json:"output"`
+			Epoch    uint64 `json:"epoch"`
+			Output   string `json:"output"`
+			IsDryRun bool   `json:"dry_run,omitempty"`
 			localcopy.Summary
-		}{epoch, o.output, summary})
+		}{epoch, outputPath, o.selection.isDryRun, summary})
 	}
-	if o.deletesExtra {
-		printLine(o.selectDiagnostics(command), "Deleted %d files that the archive lacks", summary.DeletedCount)
+	output := o.selectDiagnostics(command)
+	if o.selection.isDryRun {
+		output = command.OutOrStdout()
 	}
-	printLine(o.selectDiagnostics(command), "Saved %d files of epoch %d in %s: %s downloaded and verified, %d files already correct",
-		summary.FileCount, epoch, escapeText(o.output), formatBytes(summary.DownloadedByteCount), summary.UnchangedCount)
+	if o.tree.DeletesExtra {
+		printLine(output, "%s %d files that the archive lacks", o.selectVerb("Deleted", "Would delete"), summary.DeletedCount)
+	}
+	printLine(output, "%s %d files of epoch %d in %s: %s %s, %d files already correct", o.selectVerb("Saved", "Would save"), summary.FileCount, epoch,
+		escapeText(outputPath), formatBytes(summary.DownloadedByteCount), o.selectVerb("downloaded and verified", "to download"), summary.UnchangedCount)
 	return nil
 }

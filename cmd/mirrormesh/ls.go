@@ -26,32 +26,23 @@ func newFileItem(file client.File) listedItem { return listedItem{file.Path, "fi
 
 func newListCommand(global *globalOptions) *cobra.Command {
 	var recursive, isLong bool
-	var epoch uint64
+	var flags selectionFlags
 	command := &cobra.Command{
 		Use:   "ls [PATH]",
 		Short: "List a directory, with proof that the listing is complete",
 		Example: `  mirrormesh ls
-  mirrormesh ls -rl surveys --epoch 1200`,
+  mirrormesh ls -rl surveys --epoch 1200 --include '*.csv'`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: global.completeArchivePath,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			ctx := command.Context()
-			directory, err := parseDirectoryArgument(strings.Join(arguments, ""))
-			if err != nil {
-				return err
-			}
-			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
-				epoch, file, err := locatePath(ctx, archive, directory, epoch)
-				if err != nil {
-					return err
-				}
-				items := listItems(ctx, archive, directory, epoch, recursive)
-				if file != nil {
-					items = func(yield func(listedItem, error) bool) { yield(newFileItem(*file), nil) }
+			return flags.run(global, command, strings.Join(arguments, ""), func(archive *client.Client, found selectedFiles) error {
+				items := listItems(found, recursive)
+				if !recursive && found.file == nil && found.selector == nil {
+					items = listChildren(command.Context(), archive, found.directory, found.epoch.Number)
 				}
 				retired := retiredWarning{diagnostics: command.ErrOrStderr()}
 				defer retired.printOmittedCount()
-				return printListing(global, command.OutOrStdout(), fmt.Sprintf(`"epoch": %d`, epoch), "entries", items, func(item listedItem) string {
+				return printListing(global, command.OutOrStdout(), fmt.Sprintf(`"epoch": %d`, found.epoch.Number), "entries", items, func(item listedItem) string {
 					retired.checkFile(item.File)
 					return item.format(isLong)
 				})
@@ -60,16 +51,31 @@ func newListCommand(global *globalOptions) *cobra.Command {
 	}
 	command.Flags().BoolVarP(&recursive, "recursive", "r", false, "list every file under the directory")
 	command.Flags().BoolVarP(&isLong, "long", "l", false, "also print each file's size in bytes and modification time (UTC)")
-	addEpochFlag(command, &epoch)
+	flags.addTo(command, totalsOnlyUsage)
 	return command
 }
 
-func listItems(ctx context.Context, archive *client.Client, directory string, epoch uint64, recursive bool) iter.Seq2[listedItem, error] {
+// listItems yields the files. Unless recursive is set, a subdirectory stands for those under it.
+func listItems(found selectedFiles, recursive bool) iter.Seq2[listedItem, error] {
 	return func(yield func(listedItem, error) bool) {
-		if recursive {
-			archive.Walk(ctx, directory, epoch)(func(file client.File, err error) bool { return yield(newFileItem(file), err) })
-			return
+		var previousPath string
+		for file, err := range found.files {
+			item := newFileItem(file)
+			name, _, isNested := strings.Cut(strings.TrimPrefix(file.Path, found.directory+"/"), "/")
+			if isNested && !recursive && found.file == nil {
+				item = listedItem{Path: path.Join(found.directory, name) + "/", Type: "directory"}
+			}
+			if (err != nil || item.Path != previousPath) && !yield(item, err) {
+				return
+			}
+			previousPath = item.Path
 		}
+	}
+}
+
+// listChildren is listItems without a selection. It does not read the files of subdirectories.
+func listChildren(ctx context.Context, archive *client.Client, directory string, epoch uint64) iter.Seq2[listedItem, error] {
+	return func(yield func(listedItem, error) bool) {
 		archive.List(ctx, directory, client.ListOptions{Epoch: epoch})(func(child client.Child, err error) bool {
 			if child.IsDirectory() {
 				return yield(listedItem{Path: path.Join(directory, child.Name) + "/", Type: "directory"}, err)

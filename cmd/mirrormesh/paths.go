@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"regexp"
 	"strconv"
@@ -44,32 +43,6 @@ func addEpochFlag(command *cobra.Command, epoch *uint64) {
 		}
 		return nil
 	})
-}
-
-// locatePath fixes the epoch, if it is 0, to the newest, and returns the file at path in it.
-// The file is nil if path is a directory. "" is the root.
-func locatePath(ctx context.Context, archive *client.Client, path string, epoch uint64) (uint64, *client.File, error) {
-	selected, err := archive.SelectEpoch(ctx, epoch)
-	if err != nil {
-		return 0, nil, err
-	}
-	for _, err := range archive.Walk(ctx, path, selected.Number) {
-		// Resolve also accepts /blake3:name, which is not a valid directory.
-		if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrInvalidArgument) || path == "" {
-			return selected.Number, nil, err
-		}
-		file, err := archive.Resolve(ctx, path, selected.Number)
-		return selected.Number, &file, selected.ConvertMiss(err)
-	}
-	return selected.Number, nil, checkEmptyRoot(selected)
-}
-
-// checkEmptyRoot returns nil if epoch, which has no file, is the one requested or the confirmed newest.
-func checkEmptyRoot(epoch client.Epoch) error {
-	if !epoch.IsUnconfirmed {
-		return nil
-	}
-	return fmt.Errorf("%w; epoch %d has no file", client.ErrUnconfirmed, epoch.Number)
 }
 
 // completeArchivePath is the shell completion of a first argument that is a path in the archive.

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,8 @@ import (
 const (
 	terminalProgressInterval = 200 * time.Millisecond
 	logProgressInterval      = 10 * time.Second
+	// rateWindow is the time over which the rate is measured. Files that were already correct soon drop out of it.
+	rateWindow = 10 * time.Second
 )
 
 // progress reports a transfer on standard error: one updating line on a terminal, and
@@ -18,6 +21,8 @@ const (
 type progress struct {
 	totalFileCount, totalByteCount atomic.Int64
 	doneFileCount, doneByteCount   atomic.Int64
+	// isWaiting is set if ReportWait has been called since the last line.
+	isWaiting atomic.Bool
 
 	stopping, stopped chan struct{}
 }
@@ -40,13 +45,14 @@ func (p *progress) report(output io.Writer, label string) {
 	if isTerminal(output) {
 		interval, lineStart, lineEnd = terminalProgressInterval, "\r\x1b[K", ""
 	}
-	startTime := time.Now()
+	samples := []progressSample{{time: time.Now()}}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
-			_, _ = io.WriteString(output, lineStart+label+" "+p.formatCounters(time.Since(startTime))+lineEnd)
+		case now := <-ticker.C:
+			samples = append(samples[max(0, len(samples)-int(rateWindow/interval)):], progressSample{now, p.doneByteCount.Load()})
+			_, _ = io.WriteString(output, lineStart+label+" "+p.formatCounters(samples[0], samples[len(samples)-1])+lineEnd)
 		case <-p.stopping:
 			_, _ = io.WriteString(output, lineStart)
 			return
@@ -54,13 +60,21 @@ func (p *progress) report(output io.Writer, label string) {
 	}
 }
 
-func (p *progress) formatCounters(elapsed time.Duration) string {
-	done, total := p.doneByteCount.Load(), p.totalByteCount.Load()
-	bytesPerSecond := float64(done) / elapsed.Seconds()
+type progressSample struct {
+	time          time.Time
+	doneByteCount int64
+}
+
+func (p *progress) formatCounters(earlier, current progressSample) string {
+	done, total := current.doneByteCount, p.totalByteCount.Load()
+	bytesPerSecond := float64(max(0, done-earlier.doneByteCount)) / current.time.Sub(earlier.time).Seconds()
 	line := fmt.Sprintf("%d/%d files, %s/%s, %s/s", p.doneFileCount.Load(), p.totalFileCount.Load(),
 		formatBytes(done), formatBytes(total), formatBytes(int64(bytesPerSecond)))
-	if done > 0 && total > done {
-		line += fmt.Sprintf(", %v left", time.Duration(float64(total-done)/bytesPerSecond)*time.Second)
+	if bytesPerSecond > 0 && total > done {
+		line += fmt.Sprintf(", %v left", time.Duration(min(float64(total-done)/bytesPerSecond, math.MaxInt32))*time.Second)
+	}
+	if p.isWaiting.Swap(false) {
+		line += "; waiting for another process that downloads to the same path"
 	}
 	return line
 }
@@ -85,3 +99,6 @@ func (p *progress) AddDone(fileCount, byteCount int64) {
 	p.doneFileCount.Add(fileCount)
 	p.doneByteCount.Add(byteCount)
 }
+
+// ReportWait implements localcopy.Observer.
+func (p *progress) ReportWait() { p.isWaiting.Store(true) }

@@ -1,16 +1,17 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/localcopy"
 )
 
@@ -18,7 +19,7 @@ func init() { registerCommand(newVerifyCommand) }
 
 type verifyOptions struct {
 	archivePath string
-	epoch       uint64
+	selection   selectionFlags
 	ignoreExtra bool
 }
 
@@ -29,8 +30,8 @@ func newVerifyCommand(global *globalOptions) *cobra.Command {
 		Short: "Check a local copy against the manifest",
 		Long: `Hash a local directory or file and compare it with the certified manifest.
 
-It downloads no file. It lists each file that is modified, missing, extra or
-unreadable, and then exits with code 6.`,
+It reads every selected file, and downloads none. It lists each file that is
+modified, missing, extra or unreadable, and then exits with code 6.`,
 		Example: `  mirrormesh verify copy --as surveys/2026
   mirrormesh verify results.csv --as surveys/2026/results.csv --epoch 1200`,
 		Args: cobra.ExactArgs(1),
@@ -38,56 +39,48 @@ unreadable, and then exits with code 6.`,
 			if !command.Flags().Changed("as") {
 				return newUsageError("--as PATH is required; use --as / for the whole archive")
 			}
-			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
-				comparison, err := options.compare(command, archive, arguments[0])
+			return options.selection.run(global, command, options.archivePath, func(_ *client.Client, found selectedFiles) error {
+				comparison, err := options.compare(command, found, arguments[0])
 				if err != nil {
 					return err
 				}
-				return printComparison(global, command, options.epoch, comparison)
+				return printComparison(global, command, found.epoch.Number, comparison)
 			})
 		},
 	}
 	command.Flags().StringVar(&options.archivePath, "as", "", "`PATH` in the archive that DIRECTORY is a copy of")
 	command.Flags().BoolVar(&options.ignoreExtra, "ignore-extra", false, "accept local files that the archive lacks")
-	addEpochFlag(command, &options.epoch)
+	options.selection.addTo(command, totalsOnlyUsage)
 	return command
 }
 
-// compare also sets o.epoch to the epoch that it used.
-func (o *verifyOptions) compare(command *cobra.Command, archive *client.Client, localPath string) (localcopy.Comparison, error) {
-	ctx := command.Context()
+// compare corrects the hash cache, so that a later get replaces a file whose bytes have decayed.
+func (o *verifyOptions) compare(command *cobra.Command, found selectedFiles, localPath string) (localcopy.Comparison, error) {
 	comparison := localcopy.Comparison{Mismatches: []localcopy.Mismatch{}}
-	directory, err := parseDirectoryArgument(o.archivePath)
+	localPath, err := filepath.EvalSymlinks(localPath)
 	if err != nil {
 		return comparison, err
 	}
-	localPath, err = filepath.EvalSymlinks(localPath)
-	if err != nil {
-		return comparison, err
-	}
-	var file *client.File
-	o.epoch, file, err = locatePath(ctx, archive, directory, o.epoch)
-	if err != nil {
-		return comparison, err
-	}
-	name := filepath.Base(localPath)
-	if file != nil {
-		localPath = filepath.Dir(localPath)
+	name, openCache := filepath.Base(localPath), hashcache.Open
+	if found.file != nil {
+		localPath, openCache = filepath.Dir(localPath), hashcache.OpenForOneFile
 	}
 	local, err := os.OpenRoot(localPath)
 	if err != nil {
 		return comparison, err
 	}
 	defer func() { _ = local.Close() }()
-	if file != nil {
-		state, err := localcopy.CompareFile(local, name, *file)
+	comparer := localcopy.Comparer{Cache: openCache(findCacheDirectory(), localPath), Rehashes: true}
+	defer comparer.Cache.Close()
+	if found.file != nil {
+		state, err := comparer.CompareFile(command.Context(), local, name, *found.file)
 		comparison.Record(name, state, err)
-		return comparison, nil
+		return comparison, context.Cause(command.Context())
 	}
 	progress := startProgress(command.ErrOrStderr(), "Verifying")
 	defer progress.stop()
-	tree := localcopy.Tree{Files: archive.Walk(ctx, directory, o.epoch), Directory: directory, Local: local, WorkerCount: runtime.GOMAXPROCS(0), Observer: progress}
-	return tree.Compare(ctx, !o.ignoreExtra)
+	tree := localcopy.Tree{Files: found.files, Directory: found.directory, Selector: found.selector, Local: local, Comparer: comparer, Observer: progress}
+	return tree.Compare(command.Context(), !o.ignoreExtra)
 }
 
 func printComparison(global *globalOptions, command *cobra.Command, epoch uint64, comparison localcopy.Comparison) error {

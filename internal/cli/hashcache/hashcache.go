@@ -42,14 +42,21 @@ type Cache struct {
 
 // Open returns the cache in cacheDirectory for the files under the existing directory treePath. It returns nil if cacheDirectory
 // is "", is not writable, or is inside the tree, which the cache must not change.
-func Open(cacheDirectory, treePath string) *Cache {
+func Open(cacheDirectory, treePath string) *Cache { return open(cacheDirectory, treePath, false) }
+
+// OpenForOneFile is [Open] for a caller that lists no directory, so that the cache may be inside treePath.
+func OpenForOneFile(cacheDirectory, treePath string) *Cache {
+	return open(cacheDirectory, treePath, true)
+}
+
+func open(cacheDirectory, treePath string, mayBeInside bool) *Cache {
 	if cacheDirectory == "" || os.MkdirAll(cacheDirectory, 0o700) != nil {
 		return nil
 	}
 	cacheDirectory, cacheErr := resolvePath(cacheDirectory)
 	treePath, treeErr := resolvePath(treePath)
 	relative, err := filepath.Rel(treePath, cacheDirectory)
-	if errors.Join(cacheErr, treeErr) != nil || (err == nil && filepath.IsLocal(relative)) {
+	if isInside := err == nil && filepath.IsLocal(relative); errors.Join(cacheErr, treeErr) != nil || (isInside && !mayBeInside) {
 		return nil
 	}
 	file, err := os.OpenFile(filepath.Join(cacheDirectory, tableName), os.O_RDWR|os.O_CREATE, 0o600)

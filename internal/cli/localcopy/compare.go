@@ -2,11 +2,11 @@ package localcopy
 
 import (
 	"context"
+	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
 
 // State is the result of comparing one local file with the manifest.
@@ -36,7 +36,7 @@ type Comparison struct {
 	Mismatches []Mismatch `json:"mismatches"`
 }
 
-// Record adds the result of [CompareFile] for path.
+// Record adds the result of [Comparer.CompareFile] for path.
 func (c *Comparison) Record(path string, state State, err error) {
 	switch {
 	case err != nil:
@@ -54,11 +54,15 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 	var mutex sync.Mutex
 	comparison := Comparison{Mismatches: []Mismatch{}}
 	expectedPaths := pathSet{}
-	err := t.visitRuns(ctx, func(_ context.Context, run []*client.File) error {
-		for _, file := range run {
-			path := t.trimDirectory(file.Path)
-			state, err := CompareFile(t.Local, path, *file)
-			t.Observer.AddDone(1, file.Size)
+	err := t.visitRuns(ctx, keepAll, func(ctx context.Context, directoryPath string, run []*Target) error {
+		directory, directoryErr := t.Local.OpenRoot(directoryPath)
+		if directoryErr == nil {
+			defer func() { _ = directory.Close() }() // It is read-only.
+		}
+		for _, target := range run {
+			path := target.Path
+			state, err := t.compareTarget(ctx, directory, target)
+			t.Observer.AddDone(1, target.File.Size)
 			mutex.Lock()
 			comparison.Record(path, state, err)
 			if findExtra {
@@ -70,7 +74,7 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 	})
 	if err == nil && findExtra {
 		var extras []extraEntry
-		extras, err = listExtra(ctx, rootFS{t.Local}, expectedPaths)
+		extras, err = listExtra(ctx, rootFS{t.Local}, expectedPaths, t.Selector)
 		for _, extra := range extras {
 			if extra.err != nil || !extra.isDirectory {
 				comparison.Record(extra.path, Extra, extra.err)
@@ -79,4 +83,14 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 	}
 	slices.SortFunc(comparison.Mismatches, func(a, b Mismatch) int { return strings.Compare(a.Path, b.Path) })
 	return comparison, err
+}
+
+// compareTarget uses directory, that of target or nil, for a regular file. A link may leave it, and is followed from the top.
+func (t Tree) compareTarget(ctx context.Context, directory *os.Root, target *Target) (State, error) {
+	if name := path.Base(target.Path); directory != nil {
+		if info, err := directory.Lstat(name); err == nil && info.Mode().IsRegular() {
+			return t.Comparer.compareEntry(ctx, directory, name, target.Path, info, target.File)
+		}
+	}
+	return t.Comparer.CompareFile(ctx, t.Local, target.Path, target.File)
 }

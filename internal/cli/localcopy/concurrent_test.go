@@ -23,10 +23,12 @@ func TestDownloadNeverCommitsThePartialFileOfAnother(t *testing.T) {
 			requireSuccess(t, err)
 			defer func() { requireSuccess(t, directory.Close()) }()
 			hasRunOthers := false
-			_, err = SaveFile(t.Context(), func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
-				_, err := options.Prepare(savedFile)
-				requireSuccess(t, err)
-				_, err = output.Write(savedData)
+			_, err = saveWithoutLock(t, func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
+				offset, err := options.Prepare(savedFile)
+				if err != nil {
+					return client.ReadResult{File: savedFile}, err
+				}
+				_, err = output.Write(savedData[offset:])
 				if hasRunOthers {
 					return client.ReadResult{File: savedFile}, err
 				}
@@ -36,14 +38,17 @@ func TestDownloadNeverCommitsThePartialFileOfAnother(t *testing.T) {
 				} else {
 					requireSuccess(t, directory.Remove(formatPartialName(savedFile.BLAKE3, client.Range{}, savedFile.Path)))
 				}
+				if test.isCompleted && test.isInterrupted { // The third one would keep a correct file.
+					requireSuccess(t, directory.WriteFile(savedFile.Path, []byte("changed"), 0o644))
+				}
 				if test.isInterrupted && !errors.Is(saveUntil(t, directory, 1), errInterrupted) {
 					t.Error("the later download was not interrupted")
 				}
 				return client.ReadResult{File: savedFile}, err
-			}, client.ReadOptions{}, directory, savedFile.Path, silentObserver{})
+			}, directory, savedFile.Path)
 			actual, readErr := directory.ReadFile(savedFile.Path)
 			if err != nil || readErr != nil || !bytes.Equal(actual, savedData) {
-				t.Errorf("SaveFile = %v, and the final name holds %q, %v", err, actual, readErr)
+				t.Errorf("Save = %v, and the final name holds %q, %v", err, actual, readErr)
 			}
 		})
 	}
@@ -55,7 +60,7 @@ func TestDownloadSurvivesRepeatedDeletionsOfItsPartialFile(t *testing.T) {
 	requireSuccess(t, err)
 	defer func() { requireSuccess(t, directory.Close()) }()
 	deletionCount := 0
-	_, err = SaveFile(t.Context(), func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
+	_, err = saveWithoutLock(t, func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
 		_, err := options.Prepare(savedFile)
 		requireSuccess(t, err)
 		_, err = output.Write(savedData)
@@ -64,8 +69,8 @@ func TestDownloadSurvivesRepeatedDeletionsOfItsPartialFile(t *testing.T) {
 			requireSuccess(t, directory.Remove(output.(*partialFile).name))
 		}
 		return client.ReadResult{File: savedFile}, err
-	}, client.ReadOptions{}, directory, savedFile.Path, silentObserver{})
+	}, directory, savedFile.Path)
 	if actual, readErr := directory.ReadFile(savedFile.Path); err != nil || readErr != nil || !bytes.Equal(actual, savedData) {
-		t.Errorf("SaveFile = %v, and the final name holds %q, %v", err, actual, readErr)
+		t.Errorf("Save = %v, and the final name holds %q, %v", err, actual, readErr)
 	}
 }

@@ -5,102 +5,94 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
-	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
-	"syscall"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-const (
-	// Files are started until they offer the client's scheduler maxStartedBytes to request, which is
-	// its largest window. One file offers at most maxReadAheadBytes.
-	maxStartedBytes   = 128 << 20
-	maxReadAheadBytes = 16 << 20
-	// maxFailureCount is the number of failed files at which a download stops.
-	maxFailureCount = 20
-)
-
-var errInvalidName = errors.New("the name is not valid on this system")
-
-// Summary counts the files of a download.
-type Summary struct {
-	FileCount int64 `json:"file_count"`
-	// UnchangedCount is the number of files whose local copy was already correct.
-	UnchangedCount      int64 `json:"unchanged_count"`
-	DownloadedByteCount int64 `json:"downloaded_byte_count"`
-	DeletedCount        int64 `json:"deleted_count"`
+// DownloadOptions configures [Tree.Download] and [Tree.Plan].
+type DownloadOptions struct {
+	// DeletesExtra deletes what the archive lacks, once every file is downloaded.
+	DeletesExtra bool
+	// JobCount, if not 0, bounds the files that are downloaded at once.
+	JobCount int
 }
 
-// treeDownload is the state of one call of [Tree.Download].
+// treeDownload is the state of one call of [Tree.Download] or [Tree.Plan].
 type treeDownload struct {
 	Tree
-	archive      *client.Client
-	deletesExtra bool
-	startedBytes *semaphore.Weighted
-	syncer       *syncBatcher
-	// collisions and orphans belong to the goroutine that reads the listing.
-	collisions []error
-	orphans    orphanFinder
-
-	mutex       sync.Mutex
-	summary     Summary
-	failures    []error
-	stagedPaths []string
-	// permanentFailures holds the first of the permanentFailureCount failures that every repetition would have.
-	permanentFailures     []error
-	permanentFailureCount int
+	DownloadOptions
+	archive *client.Client
+	report  report
+	// stagedPaths has the paths of the files that are saved in stagingDirectory, as keys.
+	stagedPaths sync.Map
 }
 
-// Download makes the local copy hold every file, and keeps those that are already correct. It
-// continues after a failed file; the error then names each one. With deletesExtra, it deletes what
-// the archive lacks once every file is downloaded.
-func (t Tree) Download(ctx context.Context, archive *client.Client, deletesExtra bool) (Summary, error) {
-	d := &treeDownload{Tree: t, archive: archive, deletesExtra: deletesExtra, startedBytes: semaphore.NewWeighted(maxStartedBytes)}
-	var extras []extraEntry
-	var err error
-	if deletesExtra {
-		extras, err = d.planDeletion(ctx)
-		if err != nil {
-			return Summary{}, err
-		}
-	}
-	if target := openVolume(t.Local); target != nil {
-		defer func() { _ = target.Close() }() // It is read-only.
-		if t.WorkerCount >= minBatchWorkerCount {
-			d.syncer = newSyncBatcher(target)
-		}
-	}
-	t.Files = d.listDistinctFiles
-	err = t.visitRuns(ctx, d.downloadRun)
-	if omittedCount := d.permanentFailureCount - len(d.permanentFailures); omittedCount > 0 {
-		d.permanentFailures = append(d.permanentFailures, fmt.Errorf("%d more files are retired or have an invalid name", omittedCount))
-	}
-	advice := "repeat the command to resume"
-	if err == nil && len(d.failures) == 0 {
-		advice = "no repetition can download the files named above"
-	}
-	err = errors.Join(slices.Concat(d.collisions, d.permanentFailures, d.failures, []error{err})...)
+// Download makes the local copy hold every file, and keeps those that are already correct. It continues after a
+// failed file; the error then names each one. It first waits for an equal download of another process.
+func (t Tree) Download(ctx context.Context, archive *client.Client, options DownloadOptions) (Summary, error) {
+	lock, err := acquireLock(ctx, t.Local, t.formatLockName(), t.Observer)
 	if err != nil {
-		return d.summary, fmt.Errorf("%w\n%d files are complete, and nothing was deleted; %s", err, d.summary.FileCount, advice)
+		return Summary{}, err
+	}
+	defer lock.release()
+	d := &treeDownload{Tree: t, DownloadOptions: options, archive: archive, report: report{observer: t.Observer}}
+	extras, err := d.planDeletion(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	var orphans orphanFinder
+	if err := d.report.joinFailures(d.saveChangedFiles(ctx, d.newNameFilter(&orphans)), t.Selector); err != nil {
+		return d.report.summary, err
 	}
 	deleteErr := d.deleteExtra(extras)
-	d.orphans.removeAll(t.Local)
-	return d.summary, errors.Join(deleteErr, d.commitStaged())
+	orphans.removeAll(t.Local)
+	return d.report.summary, errors.Join(deleteErr, d.commitStaged())
 }
 
-// listDistinctFiles omits each file that would overwrite an earlier one. Such files do not count
-// toward maxFailureCount, since no repetition would get past them.
-func (d *treeDownload) listDistinctFiles(yield func(client.File, error) bool) {
+// Plan returns the result that [Tree.Download] would have if every transfer succeeded, and changes nothing in the
+// tree. It calls visit, one call at a time, for each path that would be downloaded or deleted.
+func (t Tree) Plan(ctx context.Context, archive *client.Client, options DownloadOptions, visit func(path string, isDeleted bool)) (Summary, error) {
+	d := &treeDownload{Tree: t, DownloadOptions: options, archive: archive, report: report{observer: t.Observer}}
+	extras, err := d.planDeletion(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	var visitMutex sync.Mutex
+	err = d.findChangedFiles(ctx, keepAll, func(_ context.Context, target *Target) error {
+		filePath := d.trimDirectory(target.File.Path)
+		if target.File.RetiredEpoch != 0 {
+			return d.report.addResult(filePath, FileResult{}, &client.RetiredError{File: target.File})
+		}
+		visitMutex.Lock()
+		defer visitMutex.Unlock()
+		visit(filePath, false)
+		t.Observer.AddDone(0, target.File.Size)
+		return d.report.addResult(filePath, FileResult{ReadResult: client.ReadResult{ByteCount: target.File.Size}}, nil)
+	})
+	err = d.report.joinFailures(err, t.Selector)
+	for _, extra := range extras {
+		if err == nil && extra.err == nil && !extra.isDirectory {
+			visit(extra.path, true)
+			d.report.summary.DeletedCount++
+		}
+	}
+	return d.report.summary, err
+}
+
+func keepAll(*Target) (bool, error) { return true, nil }
+
+// formatLockName returns a name that downloads of other directories or selections into the same tree do not share.
+func (t Tree) formatLockName() string {
+	return partialPrefix + signing.HashBytes("tree-lock/1", []byte(t.Directory+"\x00"+t.Selector.String())).String()[:32] + lockSuffix
+}
+
+// newNameFilter returns a filter for the sorted listing. It omits each file that would overwrite an earlier one, and adds the others to orphans.
+func (d *treeDownload) newNameFilter(orphans *orphanFinder) func(*Target) (bool, error) {
 	var probeErr error
 	detector := collisionDetector{isSameName: func(directory, first, second string) bool {
 		isSame, err := probeSameName(d.Local, directory, first, second)
@@ -109,162 +101,128 @@ func (d *treeDownload) listDistinctFiles(yield func(client.File, error) bool) {
 		}
 		return isSame
 	}}
-	collisionCount := 0
-	for file, err := range d.Files {
-		filePath := d.trimDirectory(file.Path)
-		collision := detector.checkPath(filePath)
-		err = cmp.Or(err, probeErr)
-		if err == nil {
-			d.orphans.addFile(d.Local, filePath)
+	return func(target *Target) (bool, error) {
+		if collision := detector.checkPath(target.Path); probeErr != nil {
+			return false, probeErr
+		} else if collision != nil {
+			return false, d.report.addResult(target.Path, FileResult{}, collision)
 		}
-		if err != nil || collision == nil {
-			if !yield(file, err) {
+		orphans.addFile(d.Local, target.Path)
+		return true, nil
+	}
+}
+
+// saveChangedFiles compares and downloads at the same time.
+func (d *treeDownload) saveChangedFiles(ctx context.Context, filter func(*Target) (bool, error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var finder sync.WaitGroup
+	defer finder.Wait()
+	defer cancel()
+	changed := make(chan *Target, maxRunCount)
+	var findErr error
+	finder.Go(func() {
+		defer close(changed)
+		findErr = d.findChangedFiles(ctx, filter, func(ctx context.Context, target *Target) error {
+			select {
+			case changed <- target:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	})
+	first, isChanged := <-changed
+	if !isChanged {
+		return findErr
+	}
+	saver := Saver{
+		Archive: d.archive, Observer: d.Observer, Comparer: d.Comparer, JobCount: d.JobCount,
+		OpenDirectory: func(path string) (*os.Root, error) { return createDirectory(d.Local, path) },
+		Report: func(target *Target, result FileResult, err error) error {
+			return d.report.addResult(d.trimDirectory(target.File.Path), result, err)
+		},
+	}
+	saver.Comparer.Rehashes = false // inspectFile has removed the entry of each file that is saved.
+	return saver.SaveFiles(ctx, func(yield func(*Target, error) bool) {
+		for target := first; target != nil; target = <-changed {
+			if !yield(target, nil) {
 				return
 			}
-			continue
 		}
-		collisionCount++
-		if collisionCount <= maxFailureCount {
-			d.collisions = append(d.collisions, fmt.Errorf("save %q: %w", filePath, collision))
+		if findErr != nil {
+			yield(nil, findErr)
 		}
-	}
-	if collisionCount > maxFailureCount {
-		d.collisions = append(d.collisions, fmt.Errorf("the names of %d more files collide", collisionCount-maxFailureCount))
-	}
+	})
 }
 
-func (d *treeDownload) downloadRun(ctx context.Context, run []*client.File) error {
-	var parent parentDirectory
-	defer parent.close()
-	for _, file := range run {
-		weight := min(file.Size, maxReadAheadBytes)
-		if err := d.startedBytes.Acquire(ctx, weight); err != nil {
-			return err
+// findChangedFiles calls save, concurrently, for each file that must be downloaded, and reports the others.
+func (d *treeDownload) findChangedFiles(ctx context.Context, filter func(*Target) (bool, error), save func(context.Context, *Target) error) error {
+	return d.visitRuns(ctx, filter, func(ctx context.Context, directoryPath string, run []*Target) error {
+		directory, isStaged, directoryErr := d.inspectDirectory(directoryPath)
+		if directory != nil {
+			defer func() { _ = directory.Close() }() // Nothing is written through a directory handle.
 		}
-		result, err := d.downloadFile(ctx, &parent, *file)
-		d.startedBytes.Release(weight)
-		if err != nil && ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if err := d.recordResult(d.trimDirectory(file.Path), result, err); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type fileResult struct {
-	isUnchanged, isStaged bool
-	byteCount             int64
-}
-
-// recordResult returns an error once too many files have failed, apart from those that no repetition would get past.
-func (d *treeDownload) recordResult(filePath string, result fileResult, err error) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.summary.DownloadedByteCount += result.byteCount
-	if errors.Is(err, client.ErrRetired) || errors.Is(err, errInvalidName) || errors.Is(err, syscall.ENAMETOOLONG) {
-		d.permanentFailureCount++
-		if d.permanentFailureCount <= maxFailureCount {
-			d.permanentFailures = append(d.permanentFailures, fmt.Errorf("save %q: %w", filePath, err))
+		for _, target := range run {
+			filePath, isUnchanged := target.Path, false
+			err := cmp.Or(checkLocalName(filePath), directoryErr)
+			if err == nil && isStaged {
+				d.stageFile(target)
+			} else if err == nil && directory != nil {
+				isUnchanged, err = d.inspectFile(ctx, directory, target)
+			}
+			switch {
+			case ctx.Err() != nil:
+				err = ctx.Err()
+			case err != nil || isUnchanged:
+				d.Observer.AddDone(0, target.File.Size)
+				err = d.report.addResult(filePath, FileResult{IsUnchanged: isUnchanged}, err)
+			default:
+				err = save(ctx, target)
+			}
+			if err != nil {
+				return err
+			}
 		}
 		return nil
-	}
-	if err != nil {
-		if len(d.failures) < maxFailureCount {
-			d.failures = append(d.failures, fmt.Errorf("save %q: %w", filePath, err))
-		}
-		if len(d.failures) == maxFailureCount {
-			return fmt.Errorf("stopped after %d failed files", maxFailureCount)
-		}
-		return nil
-	}
-	d.Observer.AddDone(1, 0)
-	d.summary.FileCount++
-	if result.isUnchanged {
-		d.summary.UnchangedCount++
-	}
-	if result.isStaged {
-		d.stagedPaths = append(d.stagedPaths, filePath)
-	}
-	return nil
+	})
 }
 
-func (d *treeDownload) downloadFile(ctx context.Context, parent *parentDirectory, file client.File) (result fileResult, err error) {
-	filePath := d.trimDirectory(file.Path)
-	if _, err := filepath.Localize(filePath); err != nil {
-		return result, fmt.Errorf("%w: %w", errInvalidName, err)
+// inspectDirectory opens a directory that exists. Otherwise it reports whether another entry must be removed before it can.
+func (d *treeDownload) inspectDirectory(directoryPath string) (_ *os.Root, isStaged bool, _ error) {
+	if d.Local == nil {
+		return nil, false, nil
 	}
-	if topName, _, _ := strings.Cut(filePath, "/"); source.IsPartialName(topName) {
-		return result, newReservedNameError(topName)
+	prefix, info, err := findFirstNonDirectory(d.Local, directoryPath)
+	switch {
+	case err != nil:
+		return nil, false, convertNameError(ignoreNotExist(err))
+	case !info.IsDir():
+		return nil, true, d.checkRemovable(prefix, info)
 	}
-	for name := range strings.SplitSeq(filePath, "/") {
-		if strings.HasPrefix(name, probeName) && source.IsPartialName(name) { // orphanFinder would remove it.
-			return result, newReservedNameError(name)
-		}
-	}
-	result.isStaged, err = d.needsStaging(filePath)
-	if err != nil {
-		return result, convertNameError(err)
-	}
-	if result.isStaged {
-		filePath = formatStagedPath(filePath)
-	}
-	directory, err := parent.open(d.Local, path.Dir(filePath))
-	if err != nil {
-		return result, err
-	}
-	name := path.Base(filePath)
-	// A link is replaced even if its target is correct, since the target may be replaced or deleted next.
+	directory, err := d.Local.OpenRoot(directoryPath)
+	return directory, false, ignoreNotExist(err)
+}
+
+// inspectFile returns an error if the entry of target in directory is incorrect and may not be replaced.
+func (d *treeDownload) inspectFile(ctx context.Context, directory *os.Root, target *Target) (isUnchanged bool, _ error) {
+	name := path.Base(target.Path)
 	info, err := directory.Lstat(name)
-	if ignoreNotExist(err) != nil {
-		return result, convertNameError(err)
-	}
-	if err == nil && info.Mode().IsRegular() {
-		if state, _ := CompareFile(directory, name, file); state == Equal {
-			d.Observer.AddDone(0, file.Size)
-			result.isUnchanged = true
-			return result, nil
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	case err != nil:
+		return false, convertNameError(err)
+	case info.IsDir():
+		if err = d.checkRemovable(target.Path, info); err == nil {
+			d.stageFile(target)
 		}
-		if err := CheckReplaceable(ctx, d.archive, directory, name); err != nil {
-			return result, err
-		}
+		return false, err
 	}
-	read := func(ctx context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
-		return d.archive.ReadFile(ctx, file, options, output)
+	if state, _ := d.Comparer.compareEntry(ctx, directory, name, target.Path, info, target.File); state == Equal {
+		return true, nil
 	}
-	saved, err := saveFile(ctx, read, client.ReadOptions{}, directory, name, d.Observer, d.syncer)
-	result.byteCount = saved.ByteCount
-	return result, err
-}
-
-// parentDirectory keeps the directory of the previous file open.
-type parentDirectory struct {
-	path string
-	root *os.Root
-}
-
-// open returns the directory at path under local, and creates it if necessary.
-func (p *parentDirectory) open(local *os.Root, path string) (_ *os.Root, err error) {
-	if p.root != nil && p.path == path {
-		return p.root, nil
+	if d.Comparer.Rehashes {
+		d.Comparer.Cache.Forget(target.Path, info) // A file that cannot be read has kept its entry.
 	}
-	p.close()
-	p.path = path
-	p.root, err = local.OpenRoot(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		// Another worker may create the same directory, so only the second open decides.
-		mkdirErr := local.MkdirAll(path, 0o777)
-		p.root, err = local.OpenRoot(path)
-		if err != nil && mkdirErr != nil {
-			err = convertNameError(mkdirErr)
-		}
-	}
-	return p.root, err
-}
-
-func (p *parentDirectory) close() {
-	if p.root != nil {
-		_ = p.root.Close() // Nothing is written through a directory handle.
-	}
+	return false, CheckReplaceable(ctx, d.archive, d.Comparer.Cache, directory, name, target.Path)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/selection"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
@@ -36,14 +37,15 @@ type extraEntry struct {
 type extraFinder struct {
 	local    fs.FS
 	expected pathSet
+	selector *selection.Selector
 	// pathsByFoldedName is built at the first unexpected name.
 	pathsByFoldedName map[string]string
 	extras            []extraEntry
 }
 
-// listExtra returns the entries of local that expected lacks, children before their directory.
-func listExtra(ctx context.Context, local fs.FS, expected pathSet) ([]extraEntry, error) {
-	finder := extraFinder{local: local, expected: expected}
+// listExtra returns the entries of local that selector selects and expected lacks, children before their directory.
+func listExtra(ctx context.Context, local fs.FS, expected pathSet, selector *selection.Selector) ([]extraEntry, error) {
+	finder := extraFinder{local: local, expected: expected, selector: selector}
 	finder.walkDirectory(ctx, ".")
 	return finder.extras, ctx.Err()
 }
@@ -59,10 +61,12 @@ func (f *extraFinder) walkDirectory(ctx context.Context, directory string) {
 		if entryPath == recoveryDirectory && entry.IsDir() && !isExpected {
 			continue
 		}
-		if entry.IsDir() && ctx.Err() == nil {
+		if entry.IsDir() && ctx.Err() == nil && f.selector.MaySelectUnder(entryPath) {
 			f.walkDirectory(ctx, entryPath)
 		}
-		if !isExpected || (isDirectory != entry.IsDir() && entry.Type() != fs.ModeSymlink) {
+		isExtra := !isExpected || (isDirectory != entry.IsDir() && entry.Type() != fs.ModeSymlink)
+		// A partial file may belong to a file that is not selected.
+		if isExtra && f.selector.SelectsPath(entryPath, entry.IsDir()) && (f.selector == nil || !source.IsPartialName(entry.Name())) {
 			f.extras = append(f.extras, extraEntry{path: entryPath, isDirectory: entry.IsDir()})
 		}
 	}
@@ -105,14 +109,17 @@ func (f *extraFinder) findArchivePath(localPath string, siblings []fs.DirEntry) 
 // the output is then probably the wrong directory. An entry that the user may not read could be one: it keeps its
 // err, and is not deleted. planDeletion holds every path in memory.
 func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
-	expected := pathSet{}
+	if !d.DeletesExtra || d.Local == nil {
+		return nil, nil
+	}
+	expected := pathSet{d.formatLockName(): false}
 	for file, err := range d.Files {
 		if err != nil {
 			return nil, err
 		}
 		expected.addFile(d.trimDirectory(file.Path))
 	}
-	extras, err := listExtra(ctx, rootFS{d.Local}, expected)
+	extras, err := listExtra(ctx, rootFS{d.Local}, expected, d.Selector)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +127,7 @@ func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
 	for index := range extras {
 		extra := &extras[index]
 		if extra.err == nil && !source.IsPartialName(path.Base(extra.path)) {
-			extra.err = CheckReplaceable(ctx, d.archive, d.Local, extra.path)
+			extra.err = CheckReplaceable(ctx, d.archive, d.Comparer.Cache, d.Local, extra.path, extra.path)
 		}
 		if extra.err != nil && !errors.Is(extra.err, fs.ErrPermission) {
 			return nil, extra.err
@@ -150,7 +157,7 @@ func (d *treeDownload) deleteExtra(extras []extraEntry) error {
 				failures = append(failures, fmt.Errorf("delete %q: %w", extra.path, err))
 			}
 		case !extra.isDirectory:
-			d.summary.DeletedCount++
+			d.report.summary.DeletedCount++
 		}
 	}
 	if len(isKept) == 0 {

@@ -30,7 +30,7 @@ func TestAnotherSpellingIsExtraOnlyIfTheFileSystemDistinguishesIt(t *testing.T) 
 		{caseInsensitiveFS{files}, []extraEntry{{path: "Data/stale"}}},
 		{fstest.MapFS{"Data/README": {}, "Data/readme": {}}, []extraEntry{{path: "Data/readme"}}},
 	} {
-		if actual, err := listExtra(t.Context(), test.local, listed); err != nil || !slices.Equal(actual, test.expected) {
+		if actual, err := listExtra(t.Context(), test.local, listed, nil); err != nil || !slices.Equal(actual, test.expected) {
 			t.Errorf("listExtra(%T) = %v, %v, expected %v", test.local, actual, err, test.expected)
 		}
 	}
@@ -40,7 +40,7 @@ func TestNameOfDotsOrSpacesIsNotTheRoot(t *testing.T) {
 	listed := pathSet{}
 	listed.addFile("kept")
 	expected := []extraEntry{{path: " "}, {path: ".../file"}, {path: "...", isDirectory: true}}
-	actual, err := listExtra(t.Context(), fstest.MapFS{" ": {}, ".../file": {}, "kept": {}}, listed)
+	actual, err := listExtra(t.Context(), fstest.MapFS{" ": {}, ".../file": {}, "kept": {}}, listed, nil)
 	if err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("listExtra = %v, %v, expected %v", actual, err, expected)
 	}
@@ -62,7 +62,7 @@ func (f failedLookupFS) Open(name string) (fs.File, error) {
 func TestFailedLookupOfAnotherSpellingIsReported(t *testing.T) {
 	listed := pathSet{}
 	listed.addFile("README")
-	actual, err := listExtra(t.Context(), failedLookupFS{fstest.MapFS{"readme": {}}, "README"}, listed)
+	actual, err := listExtra(t.Context(), failedLookupFS{fstest.MapFS{"readme": {}}, "README"}, listed, nil)
 	if err != nil || len(actual) == 0 || !errors.Is(actual[0].err, syscall.EIO) {
 		t.Errorf("listExtra = %v, %v; expected a first entry with EIO", actual, err)
 	}
@@ -76,7 +76,7 @@ func TestFileIsNotReplaceableAfterAFailedLstat(t *testing.T) {
 	if err := directory.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if err := CheckReplaceable(t.Context(), nil, directory, "admin.key"); !errors.Is(err, fs.ErrClosed) {
+	if err := CheckReplaceable(t.Context(), nil, nil, directory, "admin.key", "admin.key"); !errors.Is(err, fs.ErrClosed) {
 		t.Errorf("CheckReplaceable = %v, expected the error of Lstat", err)
 	}
 }
@@ -102,11 +102,11 @@ func TestRecoveryDirectoryOfAVolumeIsNotExtra(t *testing.T) {
 	files := fstest.MapFS{"lost+found/#12": {}, "kept": {}}
 	listed := pathSet{}
 	listed.addFile("kept")
-	if actual, err := listExtra(t.Context(), files, listed); err != nil || len(actual) > 0 {
+	if actual, err := listExtra(t.Context(), files, listed, nil); err != nil || len(actual) > 0 {
 		t.Errorf("listExtra = %v, %v; expected no entry", actual, err)
 	}
 	listed.addFile("lost+found/published")
-	if actual, err := listExtra(t.Context(), files, listed); err != nil || !slices.Equal(actual, []extraEntry{{path: "lost+found/#12"}}) {
+	if actual, err := listExtra(t.Context(), files, listed, nil); err != nil || !slices.Equal(actual, []extraEntry{{path: "lost+found/#12"}}) {
 		t.Errorf("listExtra = %v, %v; expected the extra file of a published directory", actual, err)
 	}
 }

@@ -2,40 +2,35 @@
 //
 // Invariants: a file receives its final name only when every byte is verified and synced; no archive
 // path or symbolic link makes a write reach another path; nothing is deleted until every file is
-// downloaded; and an unpublished private key is never replaced or deleted.
+// downloaded; and an unpublished private key is never replaced or deleted. See docs/design/local-copies.md.
 package localcopy
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"os"
-	"syscall"
-	"time"
+	"path"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// An incomplete download has the name partialPrefix + HEX + partialSuffix.
 const (
-	partialPrefix = source.PartialPrefix
-	partialSuffix = source.PartialSuffix
+	// maxPartialLossCount bounds the repetitions of a download whose partial file other runs remove.
+	maxPartialLossCount = 8
+	// maxUnsyncedBytes exceeds the end of a partial file that a power loss can damage.
+	maxUnsyncedBytes = 4 << 30
 )
 
-// maxPartialLossCount bounds the repetitions of a download whose partial file other runs remove.
-const maxPartialLossCount = 8
+// errUnchanged ends the read of a file whose local copy is correct.
+var errUnchanged = errors.New("the local file is correct")
 
-// errPartialLost means that another process has renamed or removed the partial file.
-var errPartialLost = errors.New("the partial download has disappeared")
-
-// ReadFunc is [client.Client.Read] or [client.Client.ReadFile], bound to one file.
+// ReadFunc is [client.Client.Read] or [client.Client.ReadFile], bound to one file. Without a range, it may write
+// to output as an [io.WriterAt], concurrently and in any order.
 type ReadFunc func(ctx context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error)
 
 // Observer receives the progress of a download. Its methods are called concurrently.
@@ -43,236 +38,118 @@ type Observer interface {
 	// AddTotal announces work to do, and AddDone work that is complete. Either count may be negative.
 	AddTotal(fileCount, byteCount int64)
 	AddDone(fileCount, byteCount int64)
+	// ReportWait is called repeatedly while another process downloads to the same path.
+	ReportWait()
 }
 
-// partialFile is the file that a download writes before it has its final name. Every write puts
-// verified bytes at their own offset, so two processes that share the file do not damage it.
-type partialFile struct {
-	directory *os.Root
-	finalName string
-	selection client.Range
-	canResume bool
-	// isPrivate selects a name that no other process uses, and that no later run continues.
-	isPrivate bool
-	observer  Observer
-	syncer    *syncBatcher
-
-	// sharedName is the name that a later run continues. name equals it unless isPrivate is set.
-	sharedName, name string
-	file             *os.File
-	// offset is that of the next write. The first resumedCount bytes are from an earlier run.
-	offset, resumedCount int64
+// FileDownload is the download of one file, which a later run can resume.
+type FileDownload struct {
+	Read    ReadFunc
+	Options client.ReadOptions
+	// Directory has the last name of Path, which is the path in the tree of Comparer.Cache.
+	Directory *os.Root
+	Path      string
+	Comparer  Comparer
+	Observer  Observer
+	// CheckReplaceable, if set, is called before a download, and may refuse it.
+	CheckReplaceable func() error
 }
 
-// SaveFile downloads one file to name in directory, which it replaces. It continues an interrupted
-// download of the same bytes, unless options selects a range, and removes those of other versions.
-func SaveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, directory *os.Root, name string, observer Observer) (client.ReadResult, error) {
-	result, err := saveFile(ctx, read, options, directory, name, observer, nil)
+// FileResult describes a file that has its final name.
+type FileResult struct {
+	client.ReadResult
+	// IsUnchanged is set if the local file was already correct.
+	IsUnchanged bool
+}
+
+// Save keeps a correct local file and replaces any other, unless d.Options selects a range. It waits for another process
+// that saves the same path, continues an interrupted download of the same bytes, and removes those of other versions.
+func (d FileDownload) Save(ctx context.Context) (FileResult, error) {
+	result, err := d.saveUnderLock(ctx)
 	if err == nil {
-		removeOtherVersions(directory, formatPartialName(result.File.BLAKE3, options.Range, name))
+		removeOtherVersions(d.Directory, formatPartialName(result.File.BLAKE3, d.Options.Range, path.Base(d.Path)))
 	}
 	return result, err
 }
 
-func saveFile(ctx context.Context, read ReadFunc, options client.ReadOptions, directory *os.Root, name string, observer Observer, syncer *syncBatcher) (client.ReadResult, error) {
+func (d FileDownload) saveUnderLock(ctx context.Context) (FileResult, error) {
+	name := path.Base(d.Path)
 	if source.IsPartialName(name) {
-		return client.ReadResult{}, newReservedNameError(name)
+		return FileResult{}, newReservedNameError(name)
 	}
-	partial := &partialFile{directory: directory, finalName: name, selection: options.Range, canResume: options.Range == client.Range{}, observer: observer, syncer: syncer}
+	lock, err := acquireLock(ctx, d.Directory, formatPartialPrefix(d.Options.Range, name)+lockSuffix, d.Observer)
+	if err != nil {
+		return FileResult{}, err
+	}
+	defer lock.release()
+	return d.saveWithRetries(ctx, lock)
+}
+
+func (d FileDownload) saveWithRetries(ctx context.Context, lock *lockFile) (result FileResult, err error) {
+	isWhole := d.Options.Range == client.Range{}
+	partial := newPartialFile(d.Directory, path.Base(d.Path), d.Options.Range, lock, d.Observer)
 	defer partial.abandon()
-	prepare := options.Prepare
-	options.Prepare = func(file client.File) (int64, error) {
-		if prepare != nil {
-			if _, err := prepare(file); err != nil {
-				return 0, err
-			}
+	options := d.Options
+	options.Prepare = func(file client.File) (_ int64, err error) {
+		if d.Options.Prepare != nil {
+			_, err = d.Options.Prepare(file)
+		}
+		if err == nil && isWhole && d.Comparer.IsSaved(ctx, d.Directory, d.Path, file) {
+			err = errUnchanged
+		}
+		if err == nil && d.CheckReplaceable != nil {
+			err = d.CheckReplaceable()
+		}
+		if err != nil {
+			return 0, err
 		}
 		return partial.open(file)
 	}
-	result, err := partial.download(ctx, read, options)
-	for retryCount := 0; errors.Is(err, errPartialLost) && retryCount < maxPartialLossCount; retryCount++ {
-		if state, _ := CompareFile(directory, name, result.File); state == Equal && options.Range == (client.Range{}) {
-			return result, nil
+	for range maxPartialLossCount + 1 {
+		if result.ReadResult, err = d.fillPartial(ctx, partial, options); err == nil {
+			err = partial.commit(result.File.Modified)
+		}
+		if !errors.Is(err, errPartialLost) {
+			break
 		}
 		partial.isPrivate = true
-		result, err = partial.download(ctx, read, options)
+	}
+	switch {
+	case errors.Is(err, errUnchanged):
+		lock.clearPrefix()
+		d.Observer.AddDone(0, result.File.Size-partial.reportedCount)
+		result.IsUnchanged, err = true, nil
+	case err == nil && isWhole:
+		recordSaved(d.Comparer.Cache, d.Directory, d.Path, result.File)
 	}
 	return result, err
 }
 
-func (p *partialFile) download(ctx context.Context, read ReadFunc, options client.ReadOptions) (client.ReadResult, error) {
-	result, err := read(ctx, options, p)
-	if err == nil && p.resumedCount > 0 {
-		var isIntact bool
-		isIntact, err = hasContent(io.NewSectionReader(p.file, 0, p.offset), result.File)
-		if err == nil && !isIntact {
-			p.canResume = false
-			result, err = read(ctx, options, p)
+// fillPartial reads until partial has the right bytes. If those of an earlier run are damaged, it replaces their end, and then all.
+func (d FileDownload) fillPartial(ctx context.Context, partial *partialFile, options client.ReadOptions) (client.ReadResult, error) {
+	for fallbackBytes := int64(maxUnsyncedBytes); ; fallbackBytes = math.MaxInt64 {
+		result, err := d.Read(ctx, options, partial)
+		// The library computes the SHA-256 only of bytes that it writes in order, from the first.
+		if err != nil || (partial.resumedCount == 0 && (!d.Comparer.ChecksSHA256 || partial.length < result.File.Size)) {
+			return result, err
 		}
+		isIntact, err := d.Comparer.hasContent(ctx, partial.file, result.File)
+		if err != nil || isIntact {
+			return result, err
+		}
+		if partial.resumedCount == 0 {
+			return result, fmt.Errorf("%q: %w: its bytes do not have the SHA-256 that the manifest states", result.File.Path, client.ErrVerification)
+		}
+		partial.maxResumedCount = max(0, partial.resumedCount-fallbackBytes)
 	}
-	if err != nil {
-		return result, err
-	}
-	return result, p.commit(result.File.Modified)
 }
 
-func newReservedNameError(name string) error {
-	return fmt.Errorf("name=%q is reserved for incomplete downloads", name)
-}
-
-func generatePrivateName() string { return partialPrefix + rand.Text() + partialSuffix }
-
-// convertNotExist turns the error for a partial name that no longer exists into errPartialLost.
-func convertNotExist(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return errPartialLost
-	}
-	return err
-}
-
-// formatPartialPrefix returns the start of the partial names of every version of finalName. All results have one length.
-func formatPartialPrefix(selection client.Range, finalName string) string {
-	key := fmt.Appendf(nil, "%d %d %s", selection.Offset, selection.Length, finalName)
-	return partialPrefix + signing.HashBytes("partial-name/2", key).String()[:32]
-}
-
-func formatPartialName(id client.Hash, selection client.Range, finalName string) string {
-	return formatPartialPrefix(selection, finalName) + id.String()[:32] + partialSuffix
-}
-
-// open opens the partial file of this version and returns the number of bytes to keep.
-func (p *partialFile) open(file client.File) (int64, error) {
-	p.abandon()
-	p.observer.AddDone(0, -p.offset)
-	p.offset, p.resumedCount = 0, 0
-	p.sharedName = formatPartialName(file.BLAKE3, p.selection, p.finalName)
-	p.name = p.sharedName
-	if p.isPrivate {
-		p.name = derivePrivateName(p.sharedName)
-	}
-	var err error
-	// O_NONBLOCK means nothing for a regular file, and saves package os four calls of fcntl.
-	p.file, err = p.directory.OpenFile(p.name, os.O_RDWR|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o666)
-	if !errors.Is(err, fs.ErrExist) {
-		return 0, err
-	}
-	info, err := p.directory.Lstat(p.name)
-	if err != nil {
-		return 0, convertNotExist(err)
-	}
-	if !info.Mode().IsRegular() {
-		return 0, fmt.Errorf("partial download %q is not a regular file; remove it", p.name)
-	}
-	p.file, err = p.directory.OpenFile(p.name, os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrPermission) && !p.isPrivate { // It belongs to another user.
-		p.isPrivate = true
-		return p.open(file)
-	}
-	if err == nil && p.canResume {
-		// One byte is always read, so that a holder confirms that the path is current.
-		p.resumedCount = max(0, min(info.Size(), file.Size-1))
-		p.offset = p.resumedCount
-		p.observer.AddDone(0, p.offset)
-	}
-	return p.offset, convertNotExist(err)
-}
-
-func (p *partialFile) Write(data []byte) (int, error) {
-	count, err := p.file.WriteAt(data, p.offset)
-	p.offset += int64(count)
-	p.observer.AddDone(0, int64(count))
-	return count, err
-}
-
-// commit gives the file its final name. A process that shares the file may have done so already, and
-// the partial name may then belong to a third one's incomplete download. So commit first moves that
-// name to one that no other process uses, and checks which file it has moved.
-func (p *partialFile) commit(modified time.Time) error {
-	written, err := p.file.Stat()
-	if err == nil && written.Size() != p.offset {
-		err = p.file.Truncate(p.offset)
-	}
-	if err == nil {
-		err = p.syncer.syncFile(p.file, written)
-	}
-	err = errors.Join(err, p.file.Close())
-	p.file = nil
-	if err != nil {
-		_ = p.directory.Remove(p.name) // err already reports the failure.
-		return err
-	}
-	privateName := derivePrivateName(p.sharedName)
-	if err := p.directory.Rename(p.name, privateName); err != nil {
-		return convertNotExist(err)
-	}
-	// Some network file systems change a file's identity when it is renamed.
-	if named, err := p.directory.Lstat(privateName); err == nil && !p.isPrivate && !os.SameFile(named, written) {
-		_ = p.directory.Remove(privateName) // Its writer starts again.
-		return errPartialLost
-	}
-	_ = p.directory.Chtimes(privateName, time.Time{}, clampFileTime(modified)) // A shared file system may allow it only to the mount's owner.
-	if err := p.directory.Rename(privateName, p.finalName); err != nil {
-		return p.rollBackCommit(privateName, err)
-	}
-	return nil
-}
-
-// clampFileTime limits modified to the years 1677 to 2262. Chtimes converts it to nanoseconds in an int64.
-func clampFileTime(modified time.Time) time.Time {
-	const maxUnixSeconds = math.MaxInt64 / int64(time.Second)
-	return time.Unix(min(max(modified.Unix(), -maxUnixSeconds), maxUnixSeconds), 0)
-}
-
-// rollBackCommit classifies renameErr, with which privateName did not receive its final name. It keeps
-// the file only if a later run can complete it.
-func (p *partialFile) rollBackCommit(privateName string, renameErr error) error {
-	if _, err := p.directory.Lstat(privateName); errors.Is(err, fs.ErrNotExist) {
-		return convertNotExist(renameErr)
-	}
-	err := convertNameError(renameErr)
-	if p.isPrivate || errors.Is(err, errInvalidName) {
-		_ = p.directory.Remove(privateName) // err already reports the failure.
-	} else {
-		_ = p.directory.Rename(privateName, p.name)
-	}
-	return err
-}
-
-// abandon closes the partial file, and removes it unless a later run can continue it.
-func (p *partialFile) abandon() {
-	if p.file == nil {
+// recordSaved caches the hash of a file that has just received its time and its final name.
+func recordSaved(cache *hashcache.Cache, directory *os.Root, localPath string, file client.File) {
+	if cache == nil {
 		return
 	}
-	_ = p.file.Close() // A later run verifies whatever was written.
-	if p.offset == 0 || p.isPrivate || p.selection != (client.Range{}) {
-		_ = p.directory.Remove(p.name)
+	if info, err := directory.Lstat(path.Base(localPath)); err == nil && info.Size() == file.Size {
+		cache.RecordWritten(localPath, info, clampFileTime(file.Modified), hashcache.Facts{BLAKE3: file.BLAKE3})
 	}
-	p.file = nil
-}
-
-func hasContent(data io.Reader, file client.File) (bool, error) {
-	object, err := content.Describe(data)
-	return object.ID == file.BLAKE3 && object.SHA256 == file.SHA256, err
-}
-
-// CompareFile compares name in directory with file. It reads the bytes only if the sizes are equal.
-func CompareFile(directory *os.Root, name string, file client.File) (State, error) {
-	info, err := directory.Stat(name)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return Missing, nil
-	} else if err != nil {
-		return Modified, err
-	}
-	if !info.Mode().IsRegular() || info.Size() != file.Size {
-		return Modified, nil
-	}
-	local, err := directory.Open(name)
-	if err != nil {
-		return Modified, err
-	}
-	defer func() { _ = local.Close() }()
-	if isEqual, err := hasContent(local, file); err != nil || !isEqual {
-		return Modified, err
-	}
-	return Equal, nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -28,6 +29,13 @@ type silentObserver struct{}
 func (silentObserver) AddTotal(int64, int64) {}
 func (silentObserver) AddDone(int64, int64)  {}
 
+func (silentObserver) ReportWait() {}
+
+// saveWithoutLock saves as on a file system that has no locks, where downloads share their partial file.
+func saveWithoutLock(t *testing.T, read ReadFunc, directory *os.Root, name string) (FileResult, error) {
+	return FileDownload{Read: read, Directory: directory, Path: name, Observer: silentObserver{}}.saveWithRetries(t.Context(), nil)
+}
+
 func requireSuccess(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -37,9 +45,16 @@ func requireSuccess(t *testing.T, err error) {
 
 // saveUntil downloads savedData, and is interrupted once it has made writeCount writes.
 func saveUntil(t *testing.T, directory *os.Root, writeCount int) error {
-	_, err := SaveFile(t.Context(), func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
+	_, err := FileDownload{Read: readUntil(t, writeCount), Directory: directory, Path: savedFile.Path, Observer: silentObserver{}}.Save(t.Context())
+	return err
+}
+
+func readUntil(t *testing.T, writeCount int) ReadFunc {
+	return func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
 		offset, err := options.Prepare(savedFile)
-		requireSuccess(t, err)
+		if err != nil {
+			return client.ReadResult{File: savedFile}, err
+		}
 		for data := range slices.Chunk(savedData[offset:], writeSizeBytes) {
 			writeCount--
 			if writeCount < 0 {
@@ -49,8 +64,7 @@ func saveUntil(t *testing.T, directory *os.Root, writeCount int) error {
 			requireSuccess(t, err)
 		}
 		return client.ReadResult{File: savedFile}, nil
-	}, client.ReadOptions{}, directory, savedFile.Path, silentObserver{})
-	return err
+	}
 }
 
 // FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes stops a download at each write. Nothing is
@@ -69,7 +83,7 @@ func FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes(f *testing.F) {
 		defer func() { requireSuccess(t, directory.Close()) }()
 		requireSuccess(t, directory.WriteFile(savedFile.Path, []byte("old"), 0o644))
 		if err := saveUntil(t, directory, int(writeCount%totalWriteCount)); !errors.Is(err, errInterrupted) {
-			t.Fatalf("SaveFile = %v, expected %v", err, errInterrupted)
+			t.Fatalf("Save = %v, expected %v", err, errInterrupted)
 		}
 		if actual, err := directory.ReadFile(savedFile.Path); err != nil || string(actual) != "old" {
 			t.Fatalf("after the interruption the file holds %q, %v, expected the old bytes", actual, err)
@@ -94,16 +108,14 @@ func TestRefusedNameIsInvalidAndLeavesNoPartialFile(t *testing.T) {
 	for code, name := range map[string]string{"EINVAL": "a\x00b", "ENOENT": "absent/file"} {
 		directory, err := os.OpenRoot(t.TempDir())
 		requireSuccess(t, err)
-		readCount := 0
-		_, err = SaveFile(t.Context(), func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
-			readCount++
-			_, err := options.Prepare(savedFile)
-			requireSuccess(t, err)
-			_, err = output.Write(savedData)
-			return client.ReadResult{File: savedFile}, err
-		}, client.ReadOptions{}, directory, name, silentObserver{})
-		if names, _ := fs.Glob(directory.FS(), "*"); !errors.Is(err, errInvalidName) || readCount != 1 || len(names) > 0 {
-			t.Errorf("%s: SaveFile = %v with readCount=%d and names=%q, expected %v after one read", code, err, readCount, names, errInvalidName)
+		partial := newPartialFile(directory, name, client.Range{}, nil, silentObserver{})
+		_, err = partial.open(savedFile)
+		requireSuccess(t, err)
+		_, err = partial.Write(savedData)
+		requireSuccess(t, err)
+		err = partial.commit(savedFile.Modified)
+		if names, _ := fs.Glob(directory.FS(), "*"); !errors.Is(err, errInvalidName) || errors.Is(err, errPartialLost) || len(names) > 0 {
+			t.Errorf("%s: commit = %v with names=%q, expected %v, which is not repeated", code, err, names, errInvalidName)
 		}
 		requireSuccess(t, directory.Close())
 	}
@@ -114,14 +126,61 @@ func TestDistantModificationTimeDoesNotOverflow(t *testing.T) {
 	requireSuccess(t, err)
 	defer func() { requireSuccess(t, directory.Close()) }()
 	for _, year := range []int{1600, 2300} {
-		partial := &partialFile{directory: directory, finalName: savedFile.Path, observer: silentObserver{}}
-		_, err := partial.open(savedFile)
+		partial := newPartialFile(directory, savedFile.Path, client.Range{}, nil, silentObserver{})
+		_, err := partial.open(client.File{})
 		requireSuccess(t, err)
 		requireSuccess(t, partial.commit(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)))
 		info, err := directory.Stat(savedFile.Path)
 		requireSuccess(t, err)
 		if actual := info.ModTime().Year(); (actual > 2000) != (year > 2000) { // The file system may clamp it further.
 			t.Errorf("year=%d was saved as %d", year, actual)
+		}
+	}
+}
+
+// A process that is killed closes nothing, so the test copies the files while the download has a hole.
+func TestKilledDownloadResumesAtItsFirstHole(t *testing.T) {
+	directoryPath, copyPath := t.TempDir(), t.TempDir()
+	directory, err := os.OpenRoot(directoryPath)
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, directory.Close()) }()
+	download := FileDownload{Directory: directory, Path: savedFile.Path, Observer: silentObserver{}}
+	download.Read = func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
+		_, err := options.Prepare(savedFile)
+		requireSuccess(t, err)
+		for _, offset := range []int64{8, 24, 0} {
+			_, err = output.(io.WriterAt).WriteAt(savedData[offset:offset+8], offset)
+			requireSuccess(t, err)
+		}
+		requireSuccess(t, os.CopyFS(copyPath, directory.FS()))
+		return client.ReadResult{File: savedFile}, nil
+	}
+	if _, err := download.Save(t.Context()); err == nil {
+		t.Fatal("a file with a hole has received its final name")
+	}
+	for _, path := range []string{directoryPath, copyPath} {
+		download.Directory, err = os.OpenRoot(path)
+		requireSuccess(t, err)
+		download.Read = readUntil(t, (len(savedData)-16)/writeSizeBytes)
+		_, err = download.Save(t.Context())
+		requireSuccess(t, errors.Join(err, download.Directory.Close()))
+		actual, _ := os.ReadFile(filepath.Join(path, savedFile.Path))
+		if entries, _ := os.ReadDir(path); !bytes.Equal(actual, savedData) || len(entries) != 1 {
+			t.Errorf("the file holds %q, among %v", actual, entries)
+		}
+	}
+}
+
+func TestLockRecordNeverExceedsThePartialFile(t *testing.T) {
+	directory, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	defer func() { requireSuccess(t, directory.Close()) }()
+	lock, err := acquireLock(t.Context(), directory, "lock", silentObserver{})
+	requireSuccess(t, err)
+	defer lock.release()
+	for recorded, expected := range map[int64]int64{3: 3, 11: 10, -1: 10} {
+		if lock.recordPrefix(savedFile.BLAKE3, recorded); lock.limitPrefix(savedFile.BLAKE3, 10) != expected || lock.limitPrefix(client.Hash{}, 10) != 10 {
+			t.Errorf("recorded=%d: limitPrefix = %d, expected %d", recorded, lock.limitPrefix(savedFile.BLAKE3, 10), expected)
 		}
 	}
 }

@@ -6,13 +6,17 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
 // windowsInvalidName is ERROR_INVALID_NAME.
@@ -22,9 +26,18 @@ const (
 	// probeName starts the name of each directory that probeSameName creates.
 	probeName            = partialPrefix + "probe" + partialSuffix
 	maxProbeAttemptCount = 5
+	// A directory with maxRememberedNameCount names is tested with equatedNames. If it equates none, its names are forgotten.
+	maxRememberedNameCount = 16384
 )
 
-var errProbeRemoved = errors.New("another process removed the probe directory")
+// equatedNames has a pair for each rule of foldName.
+var equatedNames = [][2]string{{"a", "A"}, {"\u00e9", "e\u0301"}, {"a", "a."}, {"a", "a "}}
+
+var (
+	errInvalidName   = errors.New("the name is not valid on this system")
+	errNameCollision = errors.New("this file system does not distinguish")
+	errProbeRemoved  = errors.New("another process removed the probe directory")
+)
 
 // invalidNameErrors are the results with which drivers refuse to create a name. exfat-fuse uses ENOENT.
 var invalidNameErrors = []syscall.Errno{syscall.EINVAL, syscall.EILSEQ, syscall.ENAMETOOLONG, syscall.ENOENT}
@@ -41,6 +54,9 @@ func convertNameError(err error) error {
 // foldName maps names that some file system equates to one string. File systems may ignore letter
 // case, Unicode normalization, and trailing dots and spaces.
 func foldName(name string) string {
+	if !strings.ContainsFunc(name, func(character rune) bool { return character >= utf8.RuneSelf }) {
+		return strings.TrimRight(strings.ToLower(name), ". ")
+	}
 	return strings.TrimRight(norm.NFD.String(cases.Fold().String(name)), ". ")
 }
 
@@ -53,6 +69,7 @@ type collisionDetector struct {
 }
 
 type directoryNames struct {
+	// namesByFoldedName is nil if the directory distinguishes all names.
 	namesByFoldedName map[string][]string
 	latestName        string
 	latestError       error
@@ -69,7 +86,7 @@ func (d *collisionDetector) checkPath(filePath string) error {
 		if name != level.latestName {
 			d.levels = d.levels[:depth+1]
 			level.latestName = name
-			level.latestError = d.addName(level, path.Join(segments[:depth]...), name)
+			level.latestError = d.addName(level, segments[:depth], name)
 		}
 		if level.latestError != nil {
 			return level.latestError
@@ -78,11 +95,18 @@ func (d *collisionDetector) checkPath(filePath string) error {
 	return nil
 }
 
-func (d *collisionDetector) addName(level *directoryNames, directory, name string) error {
+func (d *collisionDetector) addName(level *directoryNames, directory []string, name string) error {
+	isEquated := func(pair [2]string) bool { return d.isSameName(path.Join(directory...), pair[0], pair[1]) }
+	if len(level.namesByFoldedName) == maxRememberedNameCount && !slices.ContainsFunc(equatedNames, isEquated) {
+		level.namesByFoldedName = nil
+	}
+	if level.namesByFoldedName == nil {
+		return nil
+	}
 	foldedName := foldName(name)
 	for _, earlier := range level.namesByFoldedName[foldedName] {
-		if d.isSameName(directory, earlier, name) {
-			return fmt.Errorf("this file system does not distinguish %q from %q; download it to another directory", name, earlier)
+		if isEquated([2]string{earlier, name}) {
+			return fmt.Errorf("%w %q from %q; download it to another directory", errNameCollision, name, earlier)
 		}
 	}
 	level.namesByFoldedName[foldedName] = append(level.namesByFoldedName[foldedName], name)
@@ -127,4 +151,19 @@ func lookupSecondName(local *os.Root, probe, first, second string) error {
 		return errProbeRemoved
 	}
 	return err
+}
+
+// checkLocalName returns an error if no file may be saved at filePath.
+func checkLocalName(filePath string) error {
+	if _, err := filepath.Localize(filePath); err != nil {
+		return fmt.Errorf("%w: %w", errInvalidName, err)
+	}
+	names := strings.Split(filePath, "/")
+	for index, name := range names {
+		// orphanFinder would remove a directory with the name of a probe.
+		if (index == 0 || index == len(names)-1 || strings.HasPrefix(name, probeName)) && source.IsPartialName(name) {
+			return newReservedNameError(name)
+		}
+	}
+	return nil
 }

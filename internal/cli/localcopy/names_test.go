@@ -2,13 +2,12 @@ package localcopy
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
 
 func TestOnlyTheLaterOfTwoEquatedNamesCollides(t *testing.T) {
@@ -54,14 +53,22 @@ func TestFailedNameProbeEndsTheListing(t *testing.T) {
 	local, err := os.OpenRoot(t.TempDir())
 	requireSuccess(t, err)
 	requireSuccess(t, local.Close())
-	download := treeDownload{Tree: Tree{Local: local, Files: func(yield func(client.File, error) bool) {
-		_ = yield(client.File{Path: "A"}, nil) && yield(client.File{Path: "a"}, nil)
-	}}}
-	var results []error
-	for _, err := range download.listDistinctFiles {
-		results = append(results, err)
+	filter := (&treeDownload{Tree: Tree{Local: local}}).newNameFilter(&orphanFinder{})
+	_, firstErr := filter(&Target{Path: "A"})
+	_, secondErr := filter(&Target{Path: "a"})
+	if firstErr != nil || !errors.Is(secondErr, fs.ErrClosed) {
+		t.Errorf("results=%v, %v, expected nil and %v", firstErr, secondErr, fs.ErrClosed)
 	}
-	if len(results) != 2 || results[0] != nil || !errors.Is(results[1], fs.ErrClosed) {
-		t.Errorf("results=%v, expected nil and %v", results, fs.ErrClosed)
+}
+
+func TestLargeDirectoryIsForgottenOnlyIfItDistinguishesAllNames(t *testing.T) {
+	for _, ignoresCase := range []bool{false, true} {
+		detector := collisionDetector{isSameName: func(_, first, second string) bool { return ignoresCase && strings.EqualFold(first, second) }}
+		for index := range maxRememberedNameCount + 1 {
+			requireSuccess(t, detector.checkPath(fmt.Sprintf("A%06d", index)))
+		}
+		if err := detector.checkPath("a000000"); (err != nil) != ignoresCase || (detector.levels[0].namesByFoldedName != nil) != ignoresCase {
+			t.Errorf("ignoresCase=%v: checkPath = %v with %d remembered names", ignoresCase, err, len(detector.levels[0].namesByFoldedName))
+		}
 	}
 }

@@ -23,20 +23,24 @@ const maxScannedNameCount = 4096
 var partialPrefixLength = len(formatPartialPrefix(client.Range{}, ""))
 
 // listPartialNames returns the partial names among the first nameCount of directory, or among all if that is 0.
-func listPartialNames(local *os.Root, directory string, nameCount int) []string {
+func listPartialNames(local *os.Root, directory string, nameCount int) (partialNames []string) {
 	opened, err := local.Open(directory)
 	if err != nil {
 		return nil // A download needs no permission to list.
 	}
 	defer func() { _ = opened.Close() }()
-	names, _ := opened.Readdirnames(nameCount)
-	return slices.DeleteFunc(names, func(name string) bool { return !source.IsPartialName(name) })
+	for scannedCount := 0; err == nil && (nameCount == 0 || scannedCount < nameCount); scannedCount += maxScannedNameCount {
+		var names []string
+		names, err = opened.Readdirnames(maxScannedNameCount)
+		partialNames = append(partialNames, slices.DeleteFunc(names, func(name string) bool { return !source.IsPartialName(name) })...)
+	}
+	return partialNames
 }
 
 // removeOtherVersions removes the partial files that have the final name of sharedName, but other contents.
 func removeOtherVersions(directory *os.Root, sharedName string) {
 	for _, name := range listPartialNames(directory, ".", maxScannedNameCount) {
-		if strings.HasPrefix(name, sharedName[:partialPrefixLength]) && !strings.HasPrefix(name, sharedName) {
+		if strings.HasPrefix(name, sharedName[:partialPrefixLength]) && !strings.HasPrefix(name, sharedName) && !strings.HasSuffix(name, lockSuffix) {
 			_ = directory.Remove(name) // It may belong to another user.
 		}
 	}

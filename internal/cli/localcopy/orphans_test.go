@@ -27,9 +27,9 @@ func TestCompleteDownloadRemovesThePartialFilesOfKilledRuns(t *testing.T) {
 	requireSuccess(t, errors.Join(err, killed.file.Close(), child.Close()))
 	file := savedFile
 	file.Path = "tree/child/file"
-	tree := Tree{Directory: "tree", Local: local, WorkerCount: 1, Observer: silentObserver{}}
+	tree := Tree{Directory: "tree", Local: local, Observer: silentObserver{}}
 	tree.Files = func(yield func(client.File, error) bool) { yield(file, nil) }
-	_, err = tree.Download(t.Context(), nil, false)
+	_, err = tree.Download(t.Context(), nil, DownloadOptions{})
 	requireSuccess(t, err)
 	expected := []string{"child/" + unrelatedName, "child/file"}
 	if actual, _ := fs.Glob(local.FS(), "child/*"); !slices.Equal(actual, expected) {
@@ -48,13 +48,13 @@ func TestCompleteDownloadRemovesTheProbesOfKilledRuns(t *testing.T) {
 	requireSuccess(t, local.WriteFile("parent/child/file", savedData, 0o644))
 	file := savedFile
 	file.Path = "tree/parent/child/file"
-	tree := Tree{Directory: "tree", Local: local, WorkerCount: 1, Observer: silentObserver{}}
+	tree := Tree{Directory: "tree", Local: local, Observer: silentObserver{}}
 	tree.Files = func(yield func(client.File, error) bool) { yield(file, nil) }
-	_, err = tree.Download(t.Context(), nil, false)
+	_, err = tree.Download(t.Context(), nil, DownloadOptions{})
 	requireSuccess(t, err)
 	expected := pathSet{}
 	expected.addFile("parent/child/file")
-	if extras, err := listExtra(t.Context(), local.FS(), expected); err != nil || len(extras) > 0 {
+	if extras, err := listExtra(t.Context(), local.FS(), expected, nil); err != nil || len(extras) > 0 {
 		t.Errorf("listExtra = %v, %v; expected no entry", extras, err)
 	}
 }

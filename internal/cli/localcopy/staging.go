@@ -40,32 +40,37 @@ func findFirstNonDirectory(local *os.Root, filePath string) (string, fs.FileInfo
 	return filePath, info, err
 }
 
-// needsStaging reports whether a local entry must be removed before filePath can be written.
-// Without deletesExtra only a link within the tree may be, since that loses nothing.
-func (d *treeDownload) needsStaging(filePath string) (bool, error) {
-	prefix, info, err := findFirstNonDirectory(d.Local, filePath)
-	if err != nil || (prefix == filePath && !info.IsDir()) {
-		return false, ignoreNotExist(err)
-	}
+// checkRemovable returns an error unless the entry at localPath, which the archive has with another type, may be removed.
+// Without DeletesExtra only a link within the tree may be, since that loses nothing.
+func (d *treeDownload) checkRemovable(localPath string, info fs.FileInfo) error {
 	conflict := "a file, and a directory in the archive"
 	if info.IsDir() {
 		conflict = "a directory, and a file in the archive"
 	}
 	if info.Mode().Type() == fs.ModeSymlink {
-		if _, err := d.Local.Stat(prefix); ignoreNotExist(err) == nil {
-			return true, nil
+		if _, err := d.Local.Stat(localPath); ignoreNotExist(err) == nil {
+			return nil
 		}
 		conflict = "a symbolic link that is absolute or leaves the output directory"
 	}
-	if !d.deletesExtra {
-		return false, fmt.Errorf("the local %q is %s; move it, or pass --delete", prefix, conflict)
+	switch {
+	case !d.DeletesExtra:
+		return fmt.Errorf("the local %q is %s; move it, or pass --delete", localPath, conflict)
+	case !d.Selector.SelectsPath(localPath, info.IsDir()):
+		return fmt.Errorf("the local %q is %s; move it, since --delete keeps what is not selected", localPath, conflict)
 	}
-	return true, nil
+	return nil
+}
+
+func (d *treeDownload) stageFile(target *Target) {
+	d.stagedPaths.Store(target.Path, nil)
+	target.Path = formatStagedPath(target.Path)
 }
 
 // commitStaged moves the staged files to their paths. Only links still conflict with them.
 func (d *treeDownload) commitStaged() error {
-	for _, filePath := range d.stagedPaths {
+	for key := range d.stagedPaths.Range {
+		filePath := key.(string)
 		prefix, info, err := findFirstNonDirectory(d.Local, filePath)
 		if err == nil && info.Mode().Type() == fs.ModeSymlink {
 			err = d.Local.Remove(prefix)

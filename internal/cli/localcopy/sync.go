@@ -4,22 +4,16 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 )
 
 const (
-	// The files that are complete within batchInterval form a batch.
-	batchInterval = 20 * time.Millisecond
-	// A batch of fewer than minBatchFileCount files syncs each one.
-	minBatchFileCount = 32
-	// With fewer than minBatchWorkerCount workers, the wait for a batch would limit the download.
-	minBatchWorkerCount = 256
-	// A sync of the volume that exceeds maxVolumeSyncDuration has probably waited for another program's writes.
-	maxVolumeSyncDuration = time.Second
+	// A batch has the files that are written within batchInterval, or while the previous one is committed.
+	batchInterval = 100 * time.Millisecond
+	// maxUnsyncedFileCount files may wait for their batch. That is 6 s of files of 25 kB at 1 Gbit/s.
+	maxUnsyncedFileCount = 1 << 15
+	// A batch of fewer than minBatchFileCount files syncs each one, since a sync of the volume also waits for other programs.
+	minBatchFileCount = 64
 )
 
 // volume is a file system that can be synced as a whole.
@@ -32,67 +26,36 @@ type volume interface {
 	checkWriteback(file *os.File) error
 }
 
-// syncBatcher replaces the concurrent syncs of many files with one of their volume. After a failed or
-// slow one, it syncs each file. A nil *syncBatcher always does. It is safe for concurrent use.
-type syncBatcher struct {
-	volume     volume
-	isDisabled atomic.Bool
-	// syncSlot is full during a sync of the volume.
-	syncSlot chan struct{}
-
-	mutex sync.Mutex
-	// open is the batch whose sync has not started, or nil.
-	open *syncBatch
-}
-
-type syncBatch struct {
-	fileCount int
-	// isSynced is set before done is closed.
-	isSynced bool
-	done     chan struct{}
-}
-
-func newSyncBatcher(target volume) *syncBatcher {
-	return &syncBatcher{volume: target, syncSlot: make(chan struct{}, 1)}
-}
-
-// syncFile makes the bytes of file durable. It succeeds on a file system that does not implement fsync.
-func (b *syncBatcher) syncFile(file *os.File, info fs.FileInfo) error {
-	if b != nil && !b.isDisabled.Load() && b.volume.containsFile(info) && b.waitForBatch() {
-		return b.volume.checkWriteback(file)
+// syncInBatches calls commit for the values of written, each of which stands for a file on target, until it is closed. isSynced
+// tells commit that a sync of the volume has started after those writes, and succeeded. Once one has failed, commit
+// gets that error for every batch, since the failure may concern any file written so far.
+func syncInBatches[T any](target volume, written <-chan T, commit func(batch []T, isSynced bool, err error)) {
+	var err error
+	for first := range written {
+		batch := collectBatch(first, written)
+		isSynced := len(batch) >= minBatchFileCount
+		if isSynced && err == nil {
+			err = target.syncAll()
+		}
+		commit(batch, isSynced && err == nil, err)
 	}
-	return durable.SyncIfSupported(file)
 }
 
-// waitForBatch reports whether a sync of the volume has started and succeeded during the call.
-func (b *syncBatcher) waitForBatch() bool {
-	b.mutex.Lock()
-	isFirst := b.open == nil
-	if isFirst {
-		b.open = &syncBatch{done: make(chan struct{})}
+func collectBatch[T any](first T, written <-chan T) []T {
+	batch, timeout := []T{first}, time.After(batchInterval)
+	for len(batch) < maxUnsyncedFileCount {
+		select {
+		case next, isOpen := <-written:
+			if !isOpen {
+				return batch
+			}
+			batch = append(batch, next)
+		case <-timeout:
+			for range min(len(written), maxUnsyncedFileCount-len(batch)) {
+				batch = append(batch, <-written)
+			}
+			return batch
+		}
 	}
-	batch := b.open
-	batch.fileCount++
-	b.mutex.Unlock()
-	if isFirst {
-		b.runBatch(batch)
-	}
-	<-batch.done
-	return batch.isSynced
-}
-
-func (b *syncBatcher) runBatch(batch *syncBatch) {
-	defer close(batch.done)
-	time.Sleep(batchInterval)
-	b.syncSlot <- struct{}{}
-	defer func() { <-b.syncSlot }()
-	b.mutex.Lock()
-	b.open = nil
-	b.mutex.Unlock()
-	if batch.fileCount < minBatchFileCount || b.isDisabled.Load() {
-		return
-	}
-	startedAt := time.Now()
-	batch.isSynced = b.volume.syncAll() == nil
-	b.isDisabled.Store(!batch.isSynced || time.Since(startedAt) > maxVolumeSyncDuration)
+	return batch
 }

@@ -18,11 +18,10 @@ type fakeVolume struct {
 	io.Closer
 	syncDuration                        time.Duration
 	syncErr                             error
-	isOtherDevice                       bool
 	writeCount, durableCount, syncCount atomic.Int64
 }
 
-func (v *fakeVolume) containsFile(fs.FileInfo) bool { return !v.isOtherDevice }
+func (v *fakeVolume) containsFile(fs.FileInfo) bool { return true }
 func (v *fakeVolume) checkWriteback(*os.File) error { return nil }
 
 func (v *fakeVolume) syncAll() error {
@@ -45,24 +44,28 @@ func TestEachFileIsSyncedByItselfOrByALaterSyncOfItsVolume(t *testing.T) {
 		"frequent files": {&fakeVolume{syncDuration: 50 * time.Millisecond}, 300 * time.Microsecond, 2, 8},
 		"rare files":     {&fakeVolume{}, 5 * time.Millisecond, 0, 0},
 		"failed sync":    {&fakeVolume{syncDuration: 50 * time.Millisecond, syncErr: syscall.EIO}, 300 * time.Microsecond, 1, 1},
-		"slow sync":      {&fakeVolume{syncDuration: 2 * maxVolumeSyncDuration}, 300 * time.Microsecond, 1, 1},
-		"other device":   {&fakeVolume{isOtherDevice: true}, 300 * time.Microsecond, 0, 0},
+		"slow sync":      {&fakeVolume{syncDuration: 2 * time.Second}, 300 * time.Microsecond, 2, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				batcher := newSyncBatcher(test.volume)
-				var workers sync.WaitGroup
-				for range fileCount {
-					workers.Go(func() {
-						number := test.volume.writeCount.Add(1)
-						err := batcher.syncFile(nil, nil) // The fsync of a nil file returns os.ErrInvalid.
-						if !errors.Is(err, os.ErrInvalid) && test.volume.durableCount.Load() < number {
-							t.Errorf("write number=%d is not durable: err=%v", number, err)
+				written, committedCount := make(chan int64, fileCount), 0
+				var committer sync.WaitGroup
+				committer.Go(func() {
+					syncInBatches(test.volume, written, func(batch []int64, isSynced bool, err error) {
+						committedCount += len(batch)
+						if number := batch[len(batch)-1]; isSynced && test.volume.durableCount.Load() < number || !errors.Is(err, test.volume.syncErr) {
+							t.Errorf("write number=%d is not durable: isSynced=%v err=%v", number, isSynced, err)
 						}
 					})
+				})
+				for range fileCount {
+					written <- test.volume.writeCount.Add(1)
 					time.Sleep(test.fileInterval)
 				}
-				workers.Wait()
+				close(written)
+				if committer.Wait(); committedCount != fileCount {
+					t.Errorf("committedCount=%d, expected %d", committedCount, fileCount)
+				}
 				if actual := test.volume.syncCount.Load(); actual < test.minSyncCount || actual > test.maxSyncCount {
 					t.Errorf("syncCount=%d, expected %d to %d", actual, test.minSyncCount, test.maxSyncCount)
 				}

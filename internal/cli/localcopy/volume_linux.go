@@ -43,3 +43,8 @@ func (v *linuxVolume) syncAll() error { return durable.SyncVolume(v.directory) }
 func (v *linuxVolume) checkWriteback(file *os.File) error {
 	return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE))
 }
+
+// startWriteback does not wait for the disk. The later sync reports any failure.
+func startWriteback(file *os.File, offset, length int64) {
+	_ = unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
+}

@@ -5,3 +5,5 @@ package localcopy
 import "os"
 
 func openVolume(*os.Root) volume { return nil }
+
+func startWriteback(*os.File, int64, int64) {}

@@ -1,5 +1,0 @@
-//go:build !unix
-
-package localcopy
-
-func getDescriptorLimit() int { return 0 }
