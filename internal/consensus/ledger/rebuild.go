@@ -1,15 +1,19 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -52,46 +56,49 @@ func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tab
 	fileSystem := l.database.fileSystem
 	byID := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-id"))
 	defer byID.close()
+	bySHA256 := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-sha256"))
+	defer bySHA256.close()
 	var buffer []byte
 	tree := manifest.Tree{Root: update.target.ManifestRoot, Source: manifest.NewReadAhead(l.pages.stored)}
 	addEntry := func(entry manifest.Entry) bool {
 		buffer = appendSortRecord(buffer[:0], entry)
 		byID.add(buffer)
+		buffer = append(append(buffer[:0], entry.Object.SHA256[:]...), entry.Object.ID[:]...)
+		bySHA256.add(buffer)
 		return ctx.Err() == nil
 	}
 	table := manifest.Table{Root: update.target.TableRoot, Source: manifest.NewReadAhead(l.pages.stored)}
-	err := cmp.Or(tree.Scan("", manifest.Key{}, addEntry), scanStagedEntries(table, 0, addEntry), ctx.Err())
-	if err != nil {
+	if err := cmp.Or(tree.Scan("", manifest.Key{}, addEntry), scanStagedEntries(table, 0, addEntry), ctx.Err()); err != nil {
 		return err
 	}
-	bySHA256 := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-sha256"))
-	defer bySHA256.close()
-	objects, aliases, purges, hashes := tables.newWriter(), tables.newWriter(), tables.newWriter(), tables.newWriter()
+	var hashTables errgroup.Group
+	hashTables.Go(func() error { return writeHashTables(ctx, bySHA256, tables.newWriter()) })
+	objects, aliases, purges := tables.newWriter(), tables.newWriter(), tables.newWriter()
 	var entries []manifest.Entry
-	err = byID.drain(func(records [][]byte) (err error) {
+	err := byID.drain(func(records [][]byte) (err error) {
 		entries, err = appendSortedEntries(entries[:0], records)
 		if err != nil {
 			return err
 		}
 		return cmp.Or(ctx.Err(), groupByID(entries, func(versions []manifest.Entry) error {
 			update.writeObject(objects, aliases, purges, indexRecord{}, versions, nil)
-			object := versions[0].Object
-			buffer = append(append(buffer[:0], object.SHA256[:]...), object.ID[:]...)
-			bySHA256.add(buffer)
 			return nil
 		}))
 	})
-	byID.close()
-	if err == nil {
-		err = bySHA256.drain(func(records [][]byte) error {
-			for _, record := range records {
-				buffer = append(append(buffer[:0], sha256Prefix...), record[:hashBytes]...)
-				hashes.set(buffer, record[hashBytes:])
-			}
-			return ctx.Err()
-		})
-	}
-	return errors.Join(err, objects.finishTable(), aliases.finishTable(), purges.finishTable(), hashes.finishTable())
+	return errors.Join(err, objects.finishTable(), aliases.finishTable(), purges.finishTable(), hashTables.Wait())
+}
+
+// writeHashTables writes the index by SHA-256. bySHA256 has that hash and the ID for each version.
+func writeHashTables(ctx context.Context, bySHA256 *sorter, hashes *tableWriter) error {
+	var key []byte
+	err := bySHA256.drain(func(records [][]byte) error {
+		for _, record := range slices.CompactFunc(records, bytes.Equal) {
+			key = append(append(key[:0], sha256Prefix...), record[:hashBytes]...)
+			hashes.set(key, record[hashBytes:])
+		}
+		return ctx.Err()
+	})
+	return errors.Join(err, hashes.finishTable())
 }
 
 // appendSortRecord appends the fields of entry that the index needs, starting with the ID.
@@ -124,7 +131,9 @@ func appendSortedEntries(entries []manifest.Entry, records [][]byte) ([]manifest
 type tableSet struct {
 	database  *database
 	directory string
-	paths     []string
+	// mutex guards paths while tables are written.
+	mutex sync.Mutex
+	paths []string
 }
 
 func (s *tableSet) ingest(ctx context.Context) error {
@@ -162,6 +171,8 @@ func (w *tableWriter) set(key, value []byte) {
 
 func (w *tableWriter) startTable() error {
 	db := w.tables.database
+	w.tables.mutex.Lock()
+	defer w.tables.mutex.Unlock()
 	path := db.fileSystem.PathJoin(w.tables.directory, fmt.Sprintf("%06d.sst", len(w.tables.paths)))
 	file, err := db.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,12 +10,13 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
 
 const sorterChunkBytes = 16 << 10
 
 // sorter is an external sort for records that start with a uniformly distributed hash. It spills
-// them to one file in 256 buckets by their first byte, and sorts one bucket at a time in memory.
+// them to one file in 256 buckets by their first byte, and holds two buckets at a time in memory.
 type sorter struct {
 	fileSystem vfs.FS
 	path       string
@@ -64,24 +66,27 @@ func (s *sorter) drain(visit func(records [][]byte) error) (err error) {
 	if err != nil {
 		return err
 	}
-	var data []byte
-	var records [][]byte
-	for bucket := range s.buffers {
-		data, err = s.readBucket(data[:0], bucket)
-		if err != nil {
-			return err
-		}
-		records = records[:0]
-		for remainder := data; len(remainder) > 0; {
-			end := 2 + int(binary.BigEndian.Uint16(remainder))
-			records, remainder = append(records, remainder[2:end]), remainder[end:]
-		}
-		slices.SortFunc(records, bytes.Compare)
-		if err := visit(records); err != nil {
-			return err
-		}
+	var visits errgroup.Group
+	// The next bucket is read and sorted during the visit, into the other buffer.
+	var buffers [2]struct {
+		data    []byte
+		records [][]byte
 	}
-	return nil
+	for bucket := range s.buffers {
+		next := &buffers[bucket%2]
+		next.data, err = s.readBucket(next.data[:0], bucket)
+		next.records = next.records[:0]
+		for remainder := next.data; len(remainder) > 0; {
+			end := 2 + int(binary.BigEndian.Uint16(remainder))
+			next.records, remainder = append(next.records, remainder[2:end]), remainder[end:]
+		}
+		slices.SortFunc(next.records, bytes.Compare)
+		if err := cmp.Or(visits.Wait(), err); err != nil {
+			return err
+		}
+		visits.Go(func() error { return visit(next.records) })
+	}
+	return visits.Wait()
 }
 
 func (s *sorter) readBucket(data []byte, bucket int) ([]byte, error) {
