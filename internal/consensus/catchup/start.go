@@ -26,13 +26,11 @@ const (
 // waitUntilCurrent implements the condition of [Service.Ready]. It is false if ctx ended first, or if the ledger is obsolete.
 // It calls onAgreement after each poll that meets only the condition of [Service.CaughtUp].
 func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time, onAgreement func()) bool {
+	var candidates []signing.PublicKey
 	for fetchCount, hasAgreement := 0, false; ctx.Err() == nil; {
 		state, claimedEpoch, readyCount := s.ledger.Current(), uint64(0), 0
-		candidates := s.pickPeers(2 * startPeerCount)
-		if state.Header.Epoch < s.anchor.RequiredEpoch() {
-			isPicked := func(key signing.PublicKey) bool { return slices.Contains(candidates, key) }
-			candidates = append(candidates, slices.DeleteFunc(s.introduceAnchorPeers(), isPicked)...)
-			rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+		if candidates == nil {
+			candidates = s.pickStartPeers()
 		}
 		// After an agreement the server answers readers, whose backlog may delay every further poll.
 		timeout := pollTimeout
@@ -41,6 +39,10 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time, onA
 		}
 		pollCtx, cancel := context.WithTimeout(ctx, timeout)
 		answers := s.poll(pollCtx, candidates, startPeerCount)
+		// Slow peers are asked again, since a link to another would cost both sides a handshake.
+		if pollCtx.Err() == nil || state.Header.Epoch < s.anchor.RequiredEpoch() {
+			candidates = nil
+		}
 		cancel()
 		for _, answer := range answers {
 			claimedEpoch = max(claimedEpoch, answer.Epoch)
@@ -74,6 +76,17 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time, onA
 		_ = wakeup.Sleep(ctx, min(max(startRetryInterval, elapsed/10), isolatedStartDelay))
 	}
 	return false
+}
+
+// pickStartPeers adds the peers of the anchor while the ledger is behind that.
+func (s *Service) pickStartPeers() []signing.PublicKey {
+	candidates := s.pickPeers(2 * startPeerCount)
+	if s.getEpoch() < s.anchor.RequiredEpoch() {
+		isPicked := func(key signing.PublicKey) bool { return slices.Contains(candidates, key) }
+		candidates = append(candidates, slices.DeleteFunc(s.introduceAnchorPeers(), isPicked)...)
+		rand.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
+	}
+	return candidates
 }
 
 // detectLostHistory compares with one peer whose answer contradicts the ledger, and reports whether another history replaces that.
