@@ -237,7 +237,7 @@ func (s *Service) watchGeneration(ctx context.Context) {
 // comparePeers compares with each peer whose later epoch the ledger has refused, and periodically
 // with a random one: no hint reveals a fork whose epoch numbers have passed the archive's.
 func (s *Service) comparePeers(ctx context.Context) {
-	timer := time.NewTimer(comparisonIntervalPerVoter)
+	timer := time.NewTimer(isolatedStartDelay) // An earlier comparison would delay the start.
 	defer timer.Stop()
 	for {
 		interval := min(time.Duration(len(s.ledger.Current().Voters))*comparisonIntervalPerVoter, s.ledger.Genesis().Policy.EpochInterval)

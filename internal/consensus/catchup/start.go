@@ -35,12 +35,13 @@ func (s *Service) waitUntilCurrent(ctx context.Context, startedAt time.Time, onA
 		// After an agreement the server answers readers, whose backlog may delay every further poll.
 		timeout := pollTimeout
 		if hasAgreement {
-			timeout = partialStartDelay - time.Since(startedAt)
+			timeout = min(timeout, partialStartDelay-time.Since(startedAt))
 		}
-		pollCtx, cancel := context.WithTimeout(ctx, timeout)
+		deadline := time.Now().Add(timeout)
+		pollCtx, cancel := context.WithDeadline(ctx, deadline)
 		answers := s.poll(pollCtx, candidates, startPeerCount)
 		// Slow peers are asked again, since a link to another would cost both sides a handshake.
-		if pollCtx.Err() == nil || state.Header.Epoch < s.anchor.RequiredEpoch() {
+		if time.Now().Before(deadline) || state.Header.Epoch < s.anchor.RequiredEpoch() {
 			candidates = nil
 		}
 		cancel()

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
 )
 
 func TestReadyFollowsThePreparation(t *testing.T) {
@@ -50,4 +53,54 @@ func TestStartingPeersThatAgreeAllowAnswersButNoVote(t *testing.T) {
 			})
 		})
 	}
+}
+
+// joinStartingPeers returns the last of operatorCount servers that have one epoch, and none of which is ready.
+func joinStartingPeers(t *testing.T, mesh *transporttest.Mesh, operatorCount int) (s server) {
+	largeArchive := membershiptest.New(operatorCount, operatorCount)
+	for operator := range operatorCount {
+		stored := ledgertest.Open(t, largeArchive)
+		stored.Advance()
+		s = joinServer(t, mesh, operator, stored, nil)
+	}
+	return s
+}
+
+func TestSlowPollsAfterAnAgreementDoNotDelayReadiness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newMesh(t)
+		s := joinStartingPeers(t, mesh, startPeerCount)
+		s.start(t)
+		<-s.CaughtUp()
+		mesh.SetDelay(pollTimeout)
+		time.Sleep(partialStartDelay + startRetryInterval)
+		if !wakeup.IsClosed(s.Ready()) {
+			t.Errorf("not ready after partialStartDelay=%v", partialStartDelay)
+		}
+	})
+}
+
+func TestStartAsksSlowPeersAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newMesh(t)
+		s := joinStartingPeers(t, mesh, 3*startPeerCount)
+		var mutex sync.Mutex
+		isAsked := map[signing.PublicKey]bool{}
+		mesh.SetFilter(func(_, to signing.PublicKey, method string) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if method == statusMethod {
+				isAsked[to] = true
+			}
+			return true
+		})
+		mesh.SetDelay(pollTimeout)
+		s.start(t)
+		time.Sleep(isolatedStartDelay)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if delete(isAsked, s.self); len(isAsked) != 2*startPeerCount {
+			t.Errorf("askedCount=%d, expected the %d peers of the first poll", len(isAsked), 2*startPeerCount)
+		}
+	})
 }
