@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -163,6 +162,8 @@ func (c *Cache) isLocal(name string, current stamp) bool {
 func (c *Cache) deriveKey(name string, current stamp) key {
 	data := append(make([]byte, 0, 512), filepath.Join(c.treePath, name)...)
 	pathHash := sha256.Sum256(data)
-	data = fmt.Appendf(data, "\x00%x %x %x %x", current.inode, current.size, current.modifiedUnixNano, current.changedUnixNano)
+	for _, field := range []uint64{current.inode, uint64(current.size), uint64(current.modifiedUnixNano), uint64(current.changedUnixNano)} {
+		data = binary.LittleEndian.AppendUint64(data, field)
+	}
 	return key{inode: current.inode, tag: binary.LittleEndian.Uint64(pathHash[:]) | 1, version: sha256.Sum256(data)}
 }

@@ -59,7 +59,7 @@ func (s Saver) SaveFiles(ctx context.Context, targets iter.Seq2[*Target, error])
 		}
 		return nil
 	}
-	smallFiles := newSmallFileWriter(ctx, s)
+	smallFiles := &smallFileWriter{ctx: ctx, saver: s}
 	jobs := semaphore.NewWeighted(int64(cmp.Or(s.JobCount, math.MaxInt)))
 	receive := func(target *Target, content io.WriterTo) error {
 		defer jobs.Release(1)

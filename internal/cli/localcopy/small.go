@@ -1,6 +1,7 @@
 package localcopy
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,147 +13,198 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 )
 
 const (
-	// writerCount goroutines create files, and as many rename them. More only wait for the kernel's lock of a directory.
-	writerCount = 8
-	// maxCommitRunCount files of one directory are renamed by one goroutine.
-	maxCommitRunCount = 1024
+	// maxQueuedBytes bounds the files that wait to be written. Each counts at least minQueuedBytes.
+	maxQueuedBytes = 24 << 20
+	minQueuedBytes = 4096
+	// writerCount goroutines create files, and as many rename them. Each takes up to maxWriteRunCount files of one directory.
+	writerCount      = 8
+	maxWriteRunCount = 1024
 )
 
-// writtenFile is a closed file under a name that no other process uses.
-type writtenFile struct {
-	target      *Target
-	partialName string
+// smallFile is written under partialName, which no other process uses.
+type smallFile struct {
+	target                     *Target
+	directoryPath, partialName string
+	// data is nil once it is written.
+	data []byte
 }
 
-// smallFileWriter saves files that are in memory. Where a volume can be synced as a whole, its caller does not wait for
-// the disk: the files get their final names in batches, after one sync for each. It is safe for concurrent use.
+// smallFileWriter saves files that are in memory. It is safe for concurrent use.
+//
+// Where a volume can be synced as a whole, callers do not wait for the disk: one stage creates the files, and the next syncs
+// the volume and renames them. Both sort what has queued up by directory, which the kernel locks for each change.
+// Elsewhere, as on a network file system, each caller does all of that for its own file.
 type smallFileWriter struct {
 	ctx   context.Context
 	saver Saver
-	// creations has an element for each file that is being created.
-	creations chan struct{}
 
-	openOnce sync.Once
+	startOnce sync.Once
 	// volume is that of the first file, or nil.
-	volume    volume
-	written   chan writtenFile
-	committer sync.WaitGroup
+	volume            volume
+	queuedBytes       *semaphore.Weighted
+	received, written chan *smallFile
+	stages            sync.WaitGroup
 }
 
-func newSmallFileWriter(ctx context.Context, saver Saver) *smallFileWriter {
-	return &smallFileWriter{ctx: ctx, saver: saver, creations: make(chan struct{}, writerCount)}
+func (w *smallFileWriter) startStages(target volume) {
+	if w.volume = target; target == nil {
+		return
+	}
+	w.queuedBytes = semaphore.NewWeighted(maxQueuedBytes)
+	w.received, w.written = make(chan *smallFile, maxQueuedBytes/minQueuedBytes), make(chan *smallFile, maxUnsyncedFileCount)
+	w.stages.Go(func() {
+		defer close(w.written)
+		for first := range w.received {
+			w.visitDirectories(collectBatch(first, w.received, 0), maxWriteRunCount, w.createRun)
+		}
+	})
+	w.stages.Go(func() { syncInBatches(target, w.written, w.commitBatch) })
 }
+
+func getQueuedBytes(file *smallFile) int64 { return max(file.target.File.Size, minQueuedBytes) }
 
 // writeFile reports target when it has its final name, or has failed.
 func (w *smallFileWriter) writeFile(target *Target, content io.WriterTo) {
-	directory, err := w.saver.OpenDirectory(path.Dir(target.Path))
+	data := bytes.NewBuffer(make([]byte, 0, target.File.Size))
+	byteCount, err := content.WriteTo(data)
+	w.saver.Observer.AddDone(0, byteCount)
 	if err != nil {
 		w.reportResult(target, err)
 		return
 	}
-	defer func() { _ = directory.Close() }() // Nothing is written through a directory handle.
-	w.openOnce.Do(func() {
-		if w.volume = openVolume(directory); w.volume != nil {
-			w.written = make(chan writtenFile, maxUnsyncedFileCount)
-			w.committer.Go(func() { syncInBatches(w.volume, w.written, w.commitBatch) })
+	file := &smallFile{target, path.Dir(target.Path), formatPartialPrefix(client.Range{}, path.Base(target.Path)) + rand.Text() + partialSuffix, data.Bytes()}
+	w.startOnce.Do(func() {
+		if directory, err := w.saver.OpenDirectory(file.directoryPath); err == nil {
+			w.startStages(openVolume(directory))
+			_ = directory.Close() // Nothing is written through a directory handle.
 		}
 	})
-	written := writtenFile{target, formatPartialPrefix(client.Range{}, path.Base(target.Path)) + rand.Text() + partialSuffix}
-	isSynced, err := w.createPartial(directory, written, content)
-	if err != nil || isSynced {
-		w.commitFile(directory, written, err)
-	} else {
-		w.written <- written
+	if w.volume == nil {
+		w.visitDirectory([]*smallFile{file}, w.saveEach)
+		return
 	}
+	_ = w.queuedBytes.Acquire(context.Background(), getQueuedBytes(file)) // The stages run until commitRemaining.
+	w.received <- file
 }
 
-// createPartial syncs the file, unless a sync of w.volume covers it.
-func (w *smallFileWriter) createPartial(directory *os.Root, written writtenFile, content io.WriterTo) (isSynced bool, _ error) {
-	w.creations <- struct{}{}
-	file, err := directory.OpenFile(written.partialName, createFlags, 0o666)
-	<-w.creations
-	if err != nil {
-		return false, err
-	}
-	byteCount, err := content.WriteTo(file)
-	w.saver.Observer.AddDone(0, byteCount)
-	if isSynced = w.volume == nil; !isSynced {
-		info, err := file.Stat()
-		isSynced = err != nil || !w.volume.containsFile(info)
-	}
-	if err == nil && isSynced {
-		err = durable.SyncIfSupported(file)
-	}
-	err = errors.Join(err, file.Close())
-	_ = directory.Chtimes(written.partialName, time.Time{}, clampFileTime(written.target.File.Modified)) // A shared file system may allow it only to the mount's owner.
-	return isSynced, err
-}
-
-func (w *smallFileWriter) commitBatch(batch []writtenFile, isSynced bool, syncErr error) {
-	if syncErr != nil {
-		syncErr = fmt.Errorf("sync the volume: %w", syncErr)
-	}
-	finishWrites, runCount := w.volume.checkWriteback, maxCommitRunCount
+// visitDirectories calls visit concurrently for runs of up to maxCount files of one directory.
+func (w *smallFileWriter) visitDirectories(files []*smallFile, maxCount int, visit func(*os.Root, []*smallFile)) {
 	var workers errgroup.Group
-	if isSynced {
-		workers.SetLimit(writerCount)
-	} else {
-		workers.SetLimit(2 * writerCount)
-		finishWrites, runCount = durable.SyncIfSupported, 1
-	}
-	slices.SortFunc(batch, func(a, b writtenFile) int { return strings.Compare(a.target.Path, b.target.Path) })
-	for len(batch) > 0 {
-		directoryPath, count := path.Dir(batch[0].target.Path), 1
-		for count < min(len(batch), runCount) && path.Dir(batch[count].target.Path) == directoryPath {
+	workers.SetLimit(writerCount)
+	slices.SortStableFunc(files, func(a, b *smallFile) int { return strings.Compare(a.directoryPath, b.directoryPath) })
+	for len(files) > 0 {
+		count := 1
+		for count < min(len(files), maxCount) && files[count].directoryPath == files[0].directoryPath {
 			count++
 		}
-		run := batch[:count]
-		batch = batch[count:]
+		run := files[:count]
+		files = files[count:]
 		workers.Go(func() error {
-			w.commitRun(directoryPath, run, finishWrites, syncErr)
+			w.visitDirectory(run, visit)
 			return nil
 		})
 	}
 	_ = workers.Wait() // Each file reports its own error.
 }
 
-func (w *smallFileWriter) commitRun(directoryPath string, run []writtenFile, finishWrites func(*os.File) error, syncErr error) {
-	directory, err := w.saver.OpenDirectory(directoryPath)
+func (w *smallFileWriter) visitDirectory(run []*smallFile, visit func(*os.Root, []*smallFile)) {
+	directory, err := w.saver.OpenDirectory(run[0].directoryPath)
 	if err != nil {
-		for _, written := range run {
-			w.reportResult(written.target, err)
+		for _, file := range run {
+			w.releaseData(file)
+			w.reportResult(file.target, err)
 		}
 		return
 	}
-	defer func() { _ = directory.Close() }() // Nothing is written through a directory handle.
-	for _, written := range run {
-		file, err := directory.OpenFile(written.partialName, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-		if err == nil {
-			err = errors.Join(syncErr, finishWrites(file), file.Close())
-		}
-		w.commitFile(directory, written, convertNotExist(err))
+	visit(directory, run)
+	_ = directory.Close() // Nothing is written through a directory handle.
+}
+
+func (w *smallFileWriter) releaseData(file *smallFile) {
+	if file.data != nil && w.volume != nil {
+		w.queuedBytes.Release(getQueuedBytes(file))
+	}
+	file.data = nil
+}
+
+func (w *smallFileWriter) saveEach(directory *os.Root, run []*smallFile) {
+	for _, file := range run {
+		w.commitFile(directory, file, w.createPartial(directory, file, durable.SyncIfSupported))
 	}
 }
 
-// commitFile gives written its final name, or removes it if err is not nil.
-func (w *smallFileWriter) commitFile(directory *os.Root, written writtenFile, err error) {
-	target := written.target
+func (w *smallFileWriter) createRun(directory *os.Root, run []*smallFile) {
+	if info, err := directory.Stat("."); err != nil || !w.volume.containsFile(info) {
+		w.saveEach(directory, run)
+		return
+	}
+	for _, file := range run {
+		if err := w.createPartial(directory, file, func(*os.File) error { return nil }); err != nil {
+			w.commitFile(directory, file, err)
+		} else {
+			w.written <- file
+		}
+	}
+}
+
+func (w *smallFileWriter) createPartial(directory *os.Root, file *smallFile, syncFile func(*os.File) error) error {
+	defer w.releaseData(file)
+	partial, err := directory.OpenFile(file.partialName, createFlags, 0o666)
+	if err != nil {
+		return err
+	}
+	if _, err = partial.Write(file.data); err == nil {
+		err = syncFile(partial)
+	}
+	err = errors.Join(err, partial.Close())
+	_ = directory.Chtimes(file.partialName, time.Time{}, clampFileTime(file.target.File.Modified)) // A shared file system may allow it only to the mount's owner.
+	return err
+}
+
+func (w *smallFileWriter) commitBatch(batch []*smallFile, isSynced bool, syncErr error) {
+	finishWrites, maxCount := w.volume.checkWriteback, maxWriteRunCount
+	if syncErr != nil {
+		finishWrites = func(*os.Root, string) error { return fmt.Errorf("sync the volume: %w", syncErr) }
+	} else if !isSynced {
+		finishWrites, maxCount = func(directory *os.Root, name string) error {
+			return reopenFile(directory, name, durable.SyncIfSupported)
+		}, 1
+	}
+	w.visitDirectories(batch, maxCount, func(directory *os.Root, run []*smallFile) {
+		for _, file := range run {
+			w.commitFile(directory, file, convertNotExist(finishWrites(directory, file.partialName)))
+		}
+	})
+}
+
+// reopenFile calls finishWrites for name. Linux reports a write error that nobody has seen to a new descriptor too.
+func reopenFile(directory *os.Root, name string, finishWrites func(*os.File) error) error {
+	file, err := directory.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(finishWrites(file), file.Close())
+}
+
+// commitFile gives file its final name, or removes it if err is not nil.
+func (w *smallFileWriter) commitFile(directory *os.Root, file *smallFile, err error) {
+	target := file.target
 	if err == nil {
-		err = convertNameError(directory.Rename(written.partialName, path.Base(target.Path)))
+		err = convertNameError(directory.Rename(file.partialName, path.Base(target.Path)))
 	}
 	if err == nil {
 		recordSaved(w.saver.Comparer.Cache, directory, target.Path, target.File)
-	} else if removeErr := directory.Remove(written.partialName); errors.Is(removeErr, fs.ErrNotExist) && errors.Is(err, errInvalidName) {
+	} else if removeErr := directory.Remove(file.partialName); errors.Is(removeErr, fs.ErrNotExist) && errors.Is(err, errInvalidName) {
 		err = errPartialLost
 	}
 	// Another run removes the partial files of a path once it has saved that path.
@@ -173,8 +225,8 @@ func (w *smallFileWriter) reportResult(target *Target, err error) {
 // commitRemaining waits until every file is reported. No call of writeFile may be running, or follow.
 func (w *smallFileWriter) commitRemaining() {
 	if w.volume != nil {
-		close(w.written)
-		w.committer.Wait()
+		close(w.received)
+		w.stages.Wait()
 		_ = w.volume.Close() // It is read-only.
 	}
 }

@@ -22,8 +22,8 @@ type volume interface {
 	containsFile(info fs.FileInfo) bool
 	// syncAll makes every earlier write durable.
 	syncAll() error
-	// checkWriteback returns an error if a write of file has not reached the disk in syncAll.
-	checkWriteback(file *os.File) error
+	// checkWriteback returns an error if a write of name in directory has not reached the disk in syncAll.
+	checkWriteback(directory *os.Root, name string) error
 }
 
 // syncInBatches calls commit for the values of written, each of which stands for a file on target, until it is closed. isSynced
@@ -32,7 +32,7 @@ type volume interface {
 func syncInBatches[T any](target volume, written <-chan T, commit func(batch []T, isSynced bool, err error)) {
 	var err error
 	for first := range written {
-		batch := collectBatch(first, written)
+		batch := collectBatch(first, written, batchInterval)
 		isSynced := len(batch) >= minBatchFileCount
 		if isSynced && err == nil {
 			err = target.syncAll()
@@ -41,18 +41,19 @@ func syncInBatches[T any](target volume, written <-chan T, commit func(batch []T
 	}
 }
 
-func collectBatch[T any](first T, written <-chan T) []T {
-	batch, timeout := []T{first}, time.After(batchInterval)
-	for len(batch) < maxUnsyncedFileCount {
+// collectBatch returns first, the values that arrive within interval, and those that have queued up by then.
+func collectBatch[T any](first T, queue <-chan T, interval time.Duration) []T {
+	batch, timeout := []T{first}, time.After(interval)
+	for len(batch) < cap(queue) {
 		select {
-		case next, isOpen := <-written:
+		case next, isOpen := <-queue:
 			if !isOpen {
 				return batch
 			}
 			batch = append(batch, next)
 		case <-timeout:
-			for range min(len(written), maxUnsyncedFileCount-len(batch)) {
-				batch = append(batch, <-written)
+			for range min(len(queue), cap(queue)-len(batch)) {
+				batch = append(batch, <-queue)
 			}
 			return batch
 		}

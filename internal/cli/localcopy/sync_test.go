@@ -21,8 +21,8 @@ type fakeVolume struct {
 	writeCount, durableCount, syncCount atomic.Int64
 }
 
-func (v *fakeVolume) containsFile(fs.FileInfo) bool { return true }
-func (v *fakeVolume) checkWriteback(*os.File) error { return nil }
+func (v *fakeVolume) containsFile(fs.FileInfo) bool         { return true }
+func (v *fakeVolume) checkWriteback(*os.Root, string) error { return nil }
 
 func (v *fakeVolume) syncAll() error {
 	v.syncCount.Add(1)

@@ -1,8 +1,10 @@
 package localcopy
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -23,11 +25,16 @@ func openVolume(root *os.Root) volume {
 		return nil
 	}
 	opened := &linuxVolume{directory: directory}
-	if syscall.Fstat(int(directory.Fd()), &opened.status) != nil || !durable.HasDurableSyncfs(directory) {
+	if syscall.Fstat(int(directory.Fd()), &opened.status) != nil || (!durable.HasDurableSyncfs(directory) && !isInMemory(directory)) {
 		_ = directory.Close() // It is read-only.
 		return nil
 	}
 	return opened
+}
+
+func isInMemory(directory *os.File) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Fstatfs(int(directory.Fd()), &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
 }
 
 func (v *linuxVolume) Close() error { return v.directory.Close() }
@@ -39,9 +46,23 @@ func (v *linuxVolume) containsFile(info fs.FileInfo) bool {
 
 func (v *linuxVolume) syncAll() error { return durable.SyncVolume(v.directory) }
 
-// checkWriteback is needed before Linux 5.8, whose syncfs reports no write errors.
-func (v *linuxVolume) checkWriteback(file *os.File) error {
-	return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE))
+// syncfsReportsErrors is true from Linux 5.8.
+var syncfsReportsErrors = sync.OnceValue(func() bool {
+	var system unix.Utsname
+	var major, minor int
+	if unix.Uname(&system) == nil {
+		_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor) // An unknown version counts as old.
+	}
+	return major > 5 || (major == 5 && minor >= 8)
+})
+
+func (v *linuxVolume) checkWriteback(directory *os.Root, name string) error {
+	if syncfsReportsErrors() {
+		return nil
+	}
+	return reopenFile(directory, name, func(file *os.File) error {
+		return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE))
+	})
 }
 
 // startWriteback does not wait for the disk. The later sync reports any failure.
