@@ -43,6 +43,7 @@ type ReadFilesOptions struct {
 	ReceiverCount int
 	// OutageTimeout is how long a call that has received bytes keeps trying while no further ones arrive, because
 	// the network is down or every server is. The default is 15 minutes. A negative value means no repetition.
+	// After that, or if no server answers from the start, the call fails with ErrUnavailable.
 	OutageTimeout time.Duration
 }
 

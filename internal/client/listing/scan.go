@@ -2,13 +2,17 @@ package listing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // See journal/listing-in-parts.md.
@@ -33,6 +37,17 @@ type part struct {
 	err  error
 }
 
+// fetch sets view and err. A scan that has begun outlasts an outage, as the download that it feeds does.
+func (p *part) fetch(ctx context.Context, c *session.Client, query protocol.Query, hasBegun *atomic.Bool) {
+	startedAt := time.Now()
+	_, p.err = c.Downloader.RepeatDuringOutage(ctx, func() (err error) {
+		p.view, err = c.ContinueWalk(ctx, query, p.previous)
+		return err
+	}, func(err error) bool {
+		return hasBegun.Load() && errors.Is(err, download.ErrUnavailable) && time.Since(startedAt) < download.DefaultOutageTimeout
+	})
+}
+
 // ScanManifest runs query.Scan, with any number of ranges, to its end or until visit returns false. The interior pages of
 // a full answer divide the rest into parts, which are requested concurrently. It holds concurrentPartCount answers for
 // each level of that division.
@@ -42,13 +57,14 @@ func ScanManifest(ctx context.Context, c *session.Client, query protocol.Query, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	parts, prefix := splitRanges(*query.Scan), query.Scan.Prefix
+	var hasBegun atomic.Bool
 	startParts := func() {
 		for _, next := range parts[:min(len(parts), concurrentPartCount)] {
 			if query := query; next.done == nil {
 				query.Scan, next.done = &next.scan, make(chan struct{})
 				fetches.Go(func() {
 					defer close(next.done)
-					next.view, next.err = c.ContinueWalk(ctx, query, next.previous)
+					next.fetch(ctx, c, query, &hasBegun)
 				})
 			}
 		}
@@ -59,6 +75,7 @@ func ScanManifest(ctx context.Context, c *session.Client, query protocol.Query, 
 		if <-current.done; current.err != nil {
 			return fmt.Errorf("scan %q: %w", prefix, current.err)
 		}
+		hasBegun.Store(true)
 		trace := current.view.Trace
 		c.Pages.AddPages(trace.Pages) // The reads of its files need them now, and a distant part arrived long ago.
 		parts = slices.Replace(parts, 0, 1, splitRest(current)...)

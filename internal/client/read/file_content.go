@@ -30,7 +30,7 @@ type fileContent struct {
 // addSources returns the transfer with its mirrors.
 func (f *fileContent) addSources() download.Request {
 	c, transfer := f.reader.client, f.transfer
-	transfer.Locator, transfer.StopsAtRetirement = &c.Locator, true
+	transfer.Queue, transfer.Locator, transfer.StopsAtRetirement = f.reader.queue, &c.Locator, true
 	transfer.ListMirrors = func() []download.Mirror {
 		c.ScheduleRefresh()
 		return c.FindCachedMirrors(f.transfer.Object.ID)
@@ -91,7 +91,7 @@ func (f *fileContent) WriteTo(output io.Writer) (byteCount int64, err error) {
 		byteCount, err = f.fetched.WriteTo(output)
 	default:
 		var result download.Result
-		result, err = f.reader.queue.Read(f.addSources(), output)
+		result, err = f.reader.client.Downloader.Read(f.reader.ctx, f.addSources(), output)
 		byteCount = result.ByteCount
 	}
 	return f.finishRead(byteCount, err, output)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -21,7 +20,6 @@ const (
 	// maxOrderedBytes bounds the bytes of those files if they are received in order.
 	maxOrderedBytes      = 64 << 20
 	defaultReceiverCount = 64
-	defaultOutageTimeout = 15 * time.Minute
 )
 
 // fileReader is the state of one call of StreamFiles.
@@ -49,7 +47,7 @@ func StreamFiles(ctx context.Context, c *session.Client, requests iter.Seq2[mode
 	group, ctx := errgroup.WithContext(ctx)
 	r := &fileReader{
 		ctx: ctx, client: c, pending: semaphore.NewWeighted(maxOrderedBytes), isOrdered: receiverCount == 1,
-		queue:   c.Downloader.StartQueue(ctx, download.QueueOptions{OutageTimeout: cmp.Or(options.OutageTimeout, defaultOutageTimeout)}),
+		queue:   c.Downloader.StartQueue(ctx, download.QueueOptions{OutageTimeout: cmp.Or(options.OutageTimeout, download.DefaultOutageTimeout)}),
 		fetched: make(chan *fileContent, maxPendingCount), streamed: make(chan *fileContent, maxPendingCount),
 	}
 	defer r.queue.Close()
@@ -76,7 +74,8 @@ func (r *fileReader) requestFiles(requests iter.Seq2[model.FileRequest, error]) 
 		}
 		file := &fileContent{reader: r, request: request, cost: maxOrderedBytes / maxPendingCount}
 		file.transfer, file.err = newDownloadRequest(request.File, model.ReadOptions{Range: request.Range})
-		isFetched := file.err == nil && file.transfer.Length > 0 && file.transfer.Length <= download.PieceSize
+		isStreamed := file.err == nil && file.transfer.Length > download.PieceSize
+		isFetched := file.err == nil && file.transfer.Length > 0 && !isStreamed
 		if r.isOrdered && isFetched {
 			file.cost, file.arrived = max(file.cost, file.transfer.Length), make(chan struct{})
 		}
@@ -87,7 +86,7 @@ func (r *fileReader) requestFiles(requests iter.Seq2[model.FileRequest, error]) 
 		if isFetched {
 			r.queue.Fetch(file.addSources(), r.isOrdered, file.takeResult)
 		}
-		if r.isOrdered || (file.err == nil && file.transfer.Length > download.PieceSize) {
+		if r.isOrdered || isStreamed {
 			r.streamed <- file
 		} else if !isFetched {
 			r.fetched <- file
@@ -102,6 +101,9 @@ func (r *fileReader) receiveFiles(files <-chan *fileContent, finished <-chan str
 		case file := <-files:
 			if err := file.receive(); err != nil {
 				return err
+			}
+			if err := r.queue.CheckOutage(); err != nil {
+				return fmt.Errorf("no server answers: %w", err)
 			}
 			r.pending.Release(file.cost)
 		case <-finished:

@@ -145,7 +145,7 @@ func (r *readAhead) downloadAfter(ctx context.Context, cursorPath string) {
 			r.neededCost = neededCost
 		}
 	}
-	_ = read.StreamFiles(ctx, r.client, requests, model.ReadFilesOptions{}) // It fails only when the client closes.
+	_ = read.StreamFiles(ctx, r.client, requests, model.ReadFilesOptions{OutageTimeout: -1}) // A reader repeats a file that has failed.
 	for ahead := range pending.Range {
 		close(ahead.(*aheadFile).done)
 	}

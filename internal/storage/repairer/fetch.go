@@ -45,6 +45,7 @@ func (p *puller) downloadRange(ctx context.Context, object content.Object, offse
 // counts toward a stall, and not the wait for the receive cap.
 func (p *puller) readRange(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
 	s := p.service
+	request.Queue = p.queue
 	request.OnProgress = func() { p.stalls.recordActivity(0) }
 	p.stalls.recordActivity(1)
 	defer p.stalls.recordActivity(-1)

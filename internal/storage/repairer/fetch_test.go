@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -27,6 +28,19 @@ func (d fixedMirrorDownloader) Read(ctx context.Context, request download.Reques
 	return d.Downloader.Read(ctx, request, output)
 }
 
+// encodeResponse returns the body of a read of whole objects.
+func encodeResponse(request *http.Request, contents map[content.ID][]byte) (body []byte) {
+	if query, err := download.ParseObjectQuery(strings.TrimPrefix(request.URL.Path, download.ObjectsRoute), request.URL.RawQuery); err == nil {
+		return gatewaytest.EncodeSpan(contents[query.Object.ID], query.Span)
+	}
+	batch, _ := download.ParseBatchQuery(request.URL.RawQuery)
+	body = bytes.Repeat([]byte{0, http.StatusOK}, len(batch.Spans))
+	for _, requested := range batch.Spans {
+		body = append(body, contents[requested.Object.ID]...)
+	}
+	return body
+}
+
 func TestSlowLinkIsNoStallWithTheRealDownloader(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 4)
@@ -38,13 +52,8 @@ func TestSlowLinkIsNoStallWithTheRealDownloader(t *testing.T) {
 	}
 	objects := f.describe(0, files...)
 	mirror := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, idText, _ := strings.Cut(request.URL.Path, download.ObjectsRoute)
-		query, _ := download.ParseObjectQuery(idText, request.URL.RawQuery)
-		var data []byte
-		f.edit(func() { data = f.contents[query.Object.ID] })
-		tree, _ := content.ComputeTree(data)
-		body, _ := content.AppendProof(nil, bytes.NewReader(tree), int64(len(data)), query.Span)
-		body = append(body, data...)
+		var body []byte
+		f.edit(func() { body = encodeResponse(request, f.contents) })
 		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		for len(body) > 0 && link.WaitN(request.Context(), min(len(body), content.GroupSize)) == nil {
 			count, _ := writer.Write(body[:min(len(body), content.GroupSize)])

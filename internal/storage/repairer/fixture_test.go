@@ -163,6 +163,11 @@ func (f *fixture) Read(ctx context.Context, request download.Request, output io.
 	return download.Result{ByteCount: int64(byteCount)}, err
 }
 
+// StartQueue implements [Downloader]. Read ignores the queue.
+func (f *fixture) StartQueue(ctx context.Context, options download.QueueOptions) *download.Queue {
+	return download.New(download.Options{}).StartQueue(ctx, options)
+}
+
 // describe gives the sources the extra files and count small ones, and returns them in that order.
 func (f *fixture) describe(count int, extra ...[]byte) (objects []content.Object) {
 	for index := range count {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	minFetchWindow, maxFetchWindow = 2, 64
+	minFetchWindow, maxFetchWindow = 2, 2048
 	// atRiskFetchWindow is the least window for a shard below the repair threshold, and urgentFetchWindow that
 	// for its first new copy, which reads must not delay.
 	atRiskFetchWindow, urgentFetchWindow = 8, 32

@@ -14,7 +14,7 @@ func TestFetchWindowFollowsCPUPressure(t *testing.T) {
 			pressure float64
 			expected int
 		}{{0, maxFetchWindow}, {0.9, minFetchWindow}, {0.2, maxFetchWindow}} {
-			for range 30 {
+			for range 60 {
 				time.Sleep(pressureInterval)
 				waitTime += time.Duration(phase.pressure * float64(pressureInterval))
 				release, err := p.acquireSlot(t.Context(), 0)

@@ -14,14 +14,15 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
 	// The storage reads one object at a time, so a job fetches small objects ahead of it:
 	// at most prefetchCount of them, in at most prefetchBytes. Larger objects are streamed.
-	prefetchBytes      = 4 << 20
-	prefetchCount      = 32
-	maxPrefetchedBytes = prefetchBytes / 2
+	prefetchBytes      = 16 << 20
+	prefetchCount      = 1024
+	maxPrefetchedBytes = 2 << 20
 	// maxShardFailureCount is the number of failed objects after which a step skips their shard.
 	maxShardFailureCount = 32
 	// maxTimeoutDoublings bounds how often retries double the stall timeout.
@@ -37,6 +38,7 @@ type puller struct {
 	ctx, prefetchCtx context.Context
 	timeout          time.Duration
 	stalls           *stallTimer
+	queue            *download.Queue
 	goroutines       sync.WaitGroup
 	window           *semaphore.Weighted
 	prefetches       chan prefetch
@@ -52,8 +54,10 @@ type puller struct {
 
 type prefetch struct {
 	object content.Object
-	data   []byte
-	err    error
+	// windowBytes is its share of the window.
+	windowBytes int64
+	data        []byte
+	err         error
 }
 
 // pullObjects stores objects, which are grouped by shard, and marks in failed the shards of those that it
@@ -67,6 +71,8 @@ func (s *Service) pullObjects(ctx context.Context, j *job, objects []content.Obj
 		window:  semaphore.NewWeighted(prefetchBytes), prefetches: make(chan prefetch, len(objects)),
 		failureCounts: map[uint32]int{},
 	}
+	p.queue = s.config.Downloader.StartQueue(pullCtx, download.QueueOptions{})
+	defer p.queue.Close()
 	p.stalls = newStallTimer(p.timeout, cancelPrefetches)
 	p.goroutines.Go(func() { p.prefetchObjects(slices.DeleteFunc(slices.Clone(objects), isLarge)) })
 	err = s.config.Holdings.Store(ctx, func(yield func(content.Object) bool) { p.yieldObjects(objects, yield) }, p.open)
@@ -106,7 +112,7 @@ func (p *puller) getFailureCount(object content.Object) int {
 func (p *puller) yieldObjects(objects []content.Object, yield func(content.Object) bool) {
 	for p.current = range p.prefetches {
 		isContinued := yield(p.current.object)
-		p.window.Release(countWindowBytes(p.current.object))
+		p.window.Release(p.current.windowBytes)
 		if !isContinued {
 			return
 		}
@@ -135,7 +141,11 @@ func (p *puller) open(object content.Object) (io.ReadCloser, error) {
 	return reader, nil
 }
 
-func countWindowBytes(object content.Object) int64 {
+// countWindowBytes lets a shard with a failed fetch run only maxShardFailureCount further ones at once.
+func (p *puller) countWindowBytes(object content.Object) int64 {
+	if p.getFailureCount(object) > 0 {
+		return max(object.Size, prefetchBytes/maxShardFailureCount)
+	}
 	return max(object.Size, prefetchBytes/prefetchCount)
 }
 
@@ -173,7 +183,8 @@ func (p *puller) prefetchObjects(objects []content.Object) {
 
 // startPrefetch returns false, and starts nothing, if the job must end.
 func (p *puller) startPrefetch(fetches *sync.WaitGroup, object content.Object, onEnd func()) bool {
-	releaseSlot, err := p.acquireSlot(object)
+	windowBytes := p.countWindowBytes(object)
+	releaseSlot, err := p.acquireSlot(windowBytes)
 	if err != nil {
 		p.isInterrupted.Store(true)
 		return false
@@ -182,7 +193,7 @@ func (p *puller) startPrefetch(fetches *sync.WaitGroup, object content.Object, o
 		buffer := bytes.NewBuffer(make([]byte, 0, object.Size))
 		err := p.fetch(p.prefetchCtx, object, buffer)
 		releaseSlot()
-		p.prefetches <- prefetch{object, buffer.Bytes(), err}
+		p.prefetches <- prefetch{object, windowBytes, buffer.Bytes(), err}
 		onEnd()
 	})
 	return true
@@ -190,11 +201,11 @@ func (p *puller) startPrefetch(fetches *sync.WaitGroup, object content.Object, o
 
 var errYielded = errors.New("an urgent job needs the worker")
 
-func (p *puller) acquireSlot(object content.Object) (release func(), err error) {
+func (p *puller) acquireSlot(windowBytes int64) (release func(), err error) {
 	if p.service.queue.mustYield(p.job) {
 		return nil, errYielded
 	}
-	if err := p.window.Acquire(p.prefetchCtx, countWindowBytes(object)); err != nil {
+	if err := p.window.Acquire(p.prefetchCtx, windowBytes); err != nil {
 		return nil, err
 	}
 	minWindow := 0

@@ -16,6 +16,7 @@ import (
 
 // searchingDownloader lists every server for each read, and then returns err.
 type searchingDownloader struct {
+	*fixture
 	err         error
 	listedCount int
 }
@@ -57,6 +58,7 @@ func TestOnlyFailedSearchesForUnclaimedFilesAreLimited(t *testing.T) {
 
 // lossyDownloader finds only recoverable, and only by a search.
 type lossyDownloader struct {
+	*fixture
 	recoverable content.ID
 	listedCount int
 }

@@ -83,6 +83,7 @@ type Holdings interface {
 // Downloader is the part of [download.Downloader] that repair uses.
 type Downloader interface {
 	Read(ctx context.Context, request download.Request, output io.Writer) (download.Result, error)
+	StartQueue(ctx context.Context, options download.QueueOptions) *download.Queue
 }
 
 // Network is the part of transport.Network that repair uses.

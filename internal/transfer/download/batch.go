@@ -13,22 +13,34 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
-// batchReportBytes is the number of bytes after which a batch reports its progress. Each report takes the scheduler's mutex.
-const batchReportBytes = content.GroupSize
+// A batch reports its progress when it has emptied its buffer, and after batchReportBytes. Each report takes the scheduler's mutex.
+const batchReportBytes = 4 * content.GroupSize
 
 // batchResponse receives and verifies one mirror's response to a BatchQuery.
 type batchResponse struct {
 	queue *Queue
 	call  *Call
-	parts []*schedule.Part[*queuedPiece]
+	parts []*queuedPart
 	query BatchQuery
 	body  io.Reader
 	// unreportedBytes have been read. verifiedBytes is the size of the verified spans.
 	unreportedBytes, verifiedBytes int64
+	// onProgress is that of the current part. It is called for each group of uncountedBytes.
+	onProgress     func()
+	uncountedBytes int
+	// arrivals are delivered with the next report.
+	arrivals []arrival
+}
+
+// arrival is a verified part, which another request may have delivered first.
+type arrival struct {
+	part     *queuedPart
+	response *spanResponse
+	isNeeded bool
 }
 
 // sendBatch requests parts, and completes each one that the mirror of call delivers.
-func (q *Queue) sendBatch(ctx context.Context, call *Call, parts []*schedule.Part[*queuedPiece]) schedule.Result {
+func (q *Queue) sendBatch(ctx context.Context, call *Call, parts []*queuedPart) schedule.Result {
 	b := &batchResponse{queue: q, call: call, parts: parts, query: BatchQuery{ReadBytes: call.attempt.ReadBytes, MaxWait: call.attempt.MaxWait}}
 	for _, part := range parts {
 		b.query.Spans = append(b.query.Spans, ObjectSpan{part.Owner.read.Object, part.Owner.span})
@@ -60,14 +72,14 @@ func (b *batchResponse) readResponse(header responseHeader, body io.Reader) erro
 		if binary.BigEndian.Uint16(statuses[BatchStatusSize*index:]) != http.StatusOK {
 			continue
 		}
+		b.onProgress = part.Owner.read.OnProgress
 		response, err := b.readSpan(b.query.Spans[index])
 		if err != nil {
 			response.release()
 			part.Owner.reportWrongBytes(b.call.Mirror, err)
 			return err
 		}
-		b.verifiedBytes += response.verifiedBytes
-		b.queue.deliverPart(part, response)
+		b.verifiedBytes, b.arrivals = b.verifiedBytes+response.verifiedBytes, append(b.arrivals, arrival{part: part, response: response})
 	}
 	return nil
 }
@@ -105,10 +117,28 @@ func (b *batchResponse) Read(data []byte) (int, error) {
 	if b.unreportedBytes += int64(count); b.unreportedBytes >= batchReportBytes || count < len(data) {
 		b.reportProgress()
 	}
+	if b.uncountedBytes += count; b.uncountedBytes >= content.GroupSize && b.onProgress != nil {
+		b.uncountedBytes = 0
+		b.onProgress()
+	}
 	return count, err
 }
 
 func (b *batchResponse) reportProgress() {
-	b.call.updateAttempt(func(now time.Time) { b.call.attempt.RecordBytes(now, b.unreportedBytes, b.verifiedBytes) })
-	b.unreportedBytes = 0
+	b.call.updateAttempt(func(now time.Time) {
+		b.call.attempt.RecordBytes(now, b.unreportedBytes, b.verifiedBytes)
+		for index := range b.arrivals {
+			b.arrivals[index].isNeeded, b.queue.deliveredAt = b.queue.backlog.Remove(b.arrivals[index].part), now
+		}
+	})
+	for _, next := range b.arrivals {
+		if !next.isNeeded {
+			next.response.release()
+			continue
+		}
+		p := next.part.Owner
+		p.responses = append(p.responses, next.response)
+		p.finish(nil)
+	}
+	b.unreportedBytes, b.arrivals = 0, b.arrivals[:0]
 }

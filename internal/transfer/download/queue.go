@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -22,10 +21,6 @@ const (
 	maxHeldBytes = 32 << 20
 	// A queue runs as many requests as the process may keep idle connections, within these bounds.
 	minQueueRequestCount, maxQueueRequestCount = 32, 512
-	// A failed piece is repeated, with exponential backoff, until servers have answered during maxAnsweredAttemptCount of its
-	// attempts. The start and the end of an outage can each explain one of those.
-	firstRetryDelay, maxRetryDelay = time.Second, 8 * time.Second
-	maxAnsweredAttemptCount        = 3
 )
 
 // QueueOptions configures a [Queue].
@@ -48,6 +43,11 @@ type Queue struct {
 	addedBytes, heldBytes, requestCount atomic.Int64
 	// windowCount is the number of pieces in the windows of ReadAt.
 	windowCount atomic.Int32
+	outageError atomic.Pointer[Error]
+
+	// added holds the new parts until the next poll, so that a read does not wait for the scheduler's mutex.
+	addedMutex sync.Mutex
+	added      []*queuedPart
 
 	// The Downloader's mutex guards these. deliveredAt is the time of the last piece.
 	backlog     *schedule.Backlog[*queuedPiece]
@@ -60,6 +60,8 @@ type queuedPiece struct {
 	mirrors []Mirror
 	finish  func(error)
 }
+
+type queuedPart = schedule.Part[*queuedPiece]
 
 // StartQueue returns a queue whose reads end with ctx. The caller closes it.
 func (d *Downloader) StartQueue(ctx context.Context, options QueueOptions) *Queue {
@@ -75,44 +77,24 @@ func (q *Queue) Close() {
 	q.goroutines.Wait()
 }
 
-func (q *Queue) addPiece(p *piece, finish func(error)) *schedule.Part[*queuedPiece] {
+func (q *Queue) addPiece(p *piece, finish func(error)) *queuedPart {
 	queued := &queuedPiece{piece: p, mirrors: p.read.Mirrors, finish: finish}
 	if p.read.ListMirrors != nil {
 		queued.mirrors = p.read.ListMirrors()
 	}
-	part := &schedule.Part[*queuedPiece]{Owner: queued, ByteCount: p.span.Length}
-	q.downloader.mutex.Lock()
-	q.backlog.Add(part, queued.mirrors)
-	q.downloader.mutex.Unlock()
+	part := &queuedPart{Owner: queued, ByteCount: p.span.Length}
+	q.addedMutex.Lock()
+	q.added = append(q.added, part)
+	q.addedMutex.Unlock()
 	wakeup.Signal(q.woken)
 	return part
 }
 
 // withdrawPart reports whether the finish function of part will not be called.
-func (q *Queue) withdrawPart(part *schedule.Part[*queuedPiece]) bool {
+func (q *Queue) withdrawPart(part *queuedPart) bool {
 	q.downloader.mutex.Lock()
 	defer q.downloader.mutex.Unlock()
 	return q.backlog.Remove(part)
-}
-
-// deliverPart takes the verified response of a batch.
-func (q *Queue) deliverPart(part *schedule.Part[*queuedPiece], response *spanResponse) {
-	p := part.Owner
-	q.downloader.mutex.Lock()
-	isNeeded := q.backlog.Remove(part)
-	if isNeeded {
-		p.responses, q.deliveredAt = append(p.responses, response), time.Now()
-		p.read.shared.MarkBegun()
-	}
-	q.downloader.mutex.Unlock()
-	if !isNeeded {
-		response.release()
-		return
-	}
-	if p.read.OnProgress != nil {
-		p.read.OnProgress()
-	}
-	p.finish(nil)
 }
 
 // holdBytes adds byteCount, which may be negative, to the bytes that wait for a consumer.
@@ -134,6 +116,15 @@ func (q *Queue) dispatchBatches() {
 		if wakeup.Sleep(q.ctx, minDispatchInterval) != nil {
 			return
 		}
+		q.addedMutex.Lock()
+		added := q.added
+		q.added = nil
+		q.addedMutex.Unlock()
+		q.downloader.UseScheduler(func(*schedule.Scheduler) {
+			for _, part := range added {
+				q.backlog.Add(part, part.Owner.mirrors)
+			}
+		})
 		for q.heldBytes.Load() < maxHeldBytes && q.requestCount.Load() < maxRequestCount {
 			if !q.startBatch() {
 				break
@@ -172,9 +163,11 @@ func (q *Queue) startBatch() bool {
 	step := run.pollJob()
 	q.requestCount.Add(1)
 	q.goroutines.Go(func() {
-		err := run.runFromStep(ctx, &step)
+		var err error
 		if len(batch.Parts) == 1 {
-			err = q.repeatPiece(last, err)
+			err = q.runPiece(last, run, &step)
+		} else {
+			_ = run.runFromStep(ctx, &step) // The parts that are left wait again.
 		}
 		d.UseScheduler(func(*schedule.Scheduler) {
 			if batch.Close(); len(batch.Parts) == 1 && err == nil {
@@ -201,32 +194,42 @@ func (q *Queue) planPiece(p *queuedPiece) jobPlan {
 	return plan
 }
 
-// repeatPiece returns the result of p, whose first job has ended with err.
-func (q *Queue) repeatPiece(p *queuedPiece, err error) error {
+// runPiece runs the job of p that has started, and further ones during an outage.
+func (q *Queue) runPiece(p *queuedPiece, started *jobRun, step *schedule.Step) error {
 	d := q.downloader
-	for retryCount, answeredCount := 0, 1; answeredCount < maxAnsweredAttemptCount && q.mayRepeat(err); retryCount++ {
-		if err := wakeup.Sleep(p.read.ctx, backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount)); err != nil {
-			return err
+	isOutage, err := d.RepeatDuringOutage(p.read.ctx, func() error {
+		if started == nil {
+			p.release()
+			d.mutex.Lock()
+			plan := q.planPiece(p)
+			d.mutex.Unlock()
+			return d.runJob(p.read.ctx, plan)
 		}
-		p.release()
-		d.mutex.Lock()
-		plan, answerCount := q.planPiece(p), d.scheduler.Statistics().AnswerCount
-		d.mutex.Unlock()
-		err = d.runJob(p.read.ctx, plan)
-		if d.Statistics().AnswerCount > answerCount {
-			answeredCount++
-		}
+		defer func() { started = nil }()
+		return started.runFromStep(p.read.ctx, step)
+	}, q.mayRepeat)
+	if failed, ok := errors.AsType[*Error](err); ok && isOutage && time.Since(q.getDeliveredAt()) >= q.options.OutageTimeout {
+		q.outageError.CompareAndSwap(nil, failed)
 	}
 	return err
+}
+
+// CheckOutage returns the first failure during which no server has answered at all, and that was not repeated. Any further read would probably fail too.
+func (q *Queue) CheckOutage() error {
+	if failed := q.outageError.Load(); failed != nil {
+		return failed
+	}
+	return nil
+}
+
+func (q *Queue) getDeliveredAt() time.Time {
+	q.downloader.mutex.Lock()
+	defer q.downloader.mutex.Unlock()
+	return q.deliveredAt
 }
 
 // mayRepeat reports whether an outage may explain err, and has not exceeded Options.OutageTimeout.
 func (q *Queue) mayRepeat(err error) bool {
 	failed, ok := errors.AsType[*Error](err)
-	if !ok || errors.Is(err, ErrRetired) || failed.isDefinitive() {
-		return false
-	}
-	q.downloader.mutex.Lock()
-	defer q.downloader.mutex.Unlock()
-	return time.Since(q.deliveredAt) < q.options.OutageTimeout
+	return ok && !errors.Is(err, ErrRetired) && !failed.isDefinitive() && time.Since(q.getDeliveredAt()) < q.options.OutageTimeout
 }

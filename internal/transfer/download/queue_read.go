@@ -1,10 +1,10 @@
 package download
 
 import (
+	"context"
 	"io"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 const (
@@ -72,7 +72,7 @@ func (q *Queue) Fetch(request Request, isReserved bool, onResult func(*Fetched))
 
 // windowPiece is a piece of a long read that has been added to a queue.
 type windowPiece struct {
-	*schedule.Part[*queuedPiece]
+	*queuedPart
 	done chan error
 	// hasSlot means that the piece counts toward a limit that reads share.
 	hasSlot bool
@@ -88,22 +88,18 @@ type pieceConsumer struct {
 	onArrival, onTurn func(*piece) error
 }
 
-// Read is [Downloader.Read] in the queue.
-func (q *Queue) Read(request Request, output io.Writer) (Result, error) {
+// readInOrder is [Downloader.Read] in the queue.
+func (q *Queue) readInOrder(r *read) error {
 	d := q.downloader
-	r, finish, err := d.startRead(q.ctx, request, output)
-	if err != nil {
-		return Result{}, err
-	}
-	defer finish()
-	_, err = q.readWindow(r, pieceConsumer{
+	defer context.AfterFunc(q.ctx, r.cancel)()
+	_, err := q.readWindow(r, pieceConsumer{
 		tryAcquire: func(pieceCount int) bool {
 			return pieceCount < orderedWindowFactor*d.options.Parallelism && d.readAheadSlots.TryAcquire(1)
 		},
 		release: func() { d.readAheadSlots.Release(1) }, freeCount: 1,
 		onTurn: func(p *piece) error { return p.writeVerified(r.writeGroups) },
 	})
-	return r.result, err
+	return err
 }
 
 // ReadAt writes each verified piece of request to its offset in the object, concurrently and in any order. It returns the
@@ -144,7 +140,7 @@ func (q *Queue) readWindow(r *read, consumer pieceConsumer) (prefixBytes int64, 
 	defer func() {
 		r.cancel()
 		for ; len(window) > 0; removeFirst() {
-			if first := window[0]; first.done != nil && !q.withdrawPart(first.Part) {
+			if first := window[0]; first.done != nil && !q.withdrawPart(first.queuedPart) {
 				_ = <-first.done //nolint:staticcheck // The read already has its result.
 			}
 		}

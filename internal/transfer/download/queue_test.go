@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -139,6 +141,9 @@ func TestQueueOutlastsAnOutageUpToItsTimeout(t *testing.T) {
 				if isComplete := err == nil && len(failures) == 0 && bytes.Equal(actual.data, large.data); isComplete != test.isComplete {
 					t.Errorf("ReadAt = %v beside failureCount=%d, expected isComplete=%v", err, len(failures), test.isComplete)
 				}
+				if err := queue.CheckOutage(); (err == nil) != test.isComplete {
+					t.Errorf("CheckOutage = %v, expected an error only after the timeout", err)
+				}
 				if elapsed, expected := time.Since(startedAt), min(test.duration, queue.options.OutageTimeout); elapsed < expected || elapsed > expected+30*time.Second {
 					t.Errorf("elapsed=%v, expected up to 30s more than %v", elapsed, expected)
 				}
@@ -199,6 +204,31 @@ func TestQueuePausesUntilItsResultsAreReleased(t *testing.T) {
 		}
 		for range count {
 			(<-results).Release()
+		}
+	})
+}
+
+func TestNewQueueGetsAShareOfABusyLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newPipeMesh(t)
+		large, objects := mesh.addObjects(1, PieceSize)[0], mesh.addObjects(20, PieceSize/2)
+		link := rate.NewLimiter(10*PieceSize, 2*PieceSize)
+		mesh.addMirror(func(writer http.ResponseWriter, request *http.Request, body []byte) {
+			for part := range slices.Chunk(body, 64<<10) {
+				if writer.(http.Flusher).Flush(); link.WaitN(request.Context(), len(part)) == nil {
+					_, _ = writer.Write(part)
+				}
+			}
+		})
+		first := mesh.startQueue(Options{})
+		for range 300 {
+			first.Fetch(Request{Object: large.Object, Mirrors: mesh.mirrors}, false, (*Fetched).Release)
+		}
+		time.Sleep(time.Second)
+		second, startedAt := first.downloader.StartQueue(t.Context(), QueueOptions{}), time.Now()
+		defer second.Close()
+		if failures := mesh.fetchAll(second, objects, nil); len(failures) > 0 || time.Since(startedAt) > 8*time.Second {
+			t.Errorf("failures=%v after %v, expected none within 8s of the first queue's 30s", failures, time.Since(startedAt))
 		}
 	})
 }

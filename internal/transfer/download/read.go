@@ -48,6 +48,8 @@ type Request struct {
 	Mirrors []Mirror
 	// ListMirrors, if set, replaces Mirrors for each piece in a [Queue], so that a long read uses current holders.
 	ListMirrors func() []Mirror
+	// Queue, if set, runs the read beside its others.
+	Queue *Queue
 	// Relay, if set, carries Object. Its mirror is asked first.
 	Relay *Relay
 	// Locator, if set, names further servers when Mirrors have all failed or are all late.
@@ -125,17 +127,19 @@ func (d *Downloader) startRead(ctx context.Context, request Request, output io.W
 }
 
 // Read writes the requested bytes to output, in order. It holds at most Options.Parallelism pieces, and one more for each
-// hedged request. Above [schedule.BulkReadBytes] it is [Queue.Read]. An error from output is returned unchanged.
+// hedged request, or three times as many in a queue. Above [schedule.BulkReadBytes] it always uses one. An error from output is returned unchanged.
 func (d *Downloader) Read(ctx context.Context, request Request, output io.Writer) (Result, error) {
 	r, finish, err := d.startRead(ctx, request, output)
 	if err != nil {
 		return Result{}, err
 	}
 	defer finish()
-	if r.Length > schedule.BulkReadBytes {
-		queue := d.StartQueue(ctx, QueueOptions{})
-		defer queue.Close()
-		return queue.Read(request, output)
+	if r.Queue == nil && r.Length > schedule.BulkReadBytes {
+		r.Queue = d.StartQueue(ctx, QueueOptions{})
+		defer r.Queue.Close()
+	}
+	if r.Queue != nil {
+		err = r.Queue.readInOrder(r)
 	} else if r.Length > 0 {
 		err = r.readPieces()
 	}

@@ -101,7 +101,7 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	if target.isCache {
 		started.CopyCount = max(j.copyCount, 1)
 	}
-	if j.task.isBulk {
+	if j.task.batch != nil {
 		started.reserveRate(now)
 	}
 	source.idle.takeBest()
@@ -153,7 +153,7 @@ func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
 		s.link.recordBytes(now, source, byteCount, a.load.Wait)
 		a.progressAt, j.progressAt = now, now
 	}
-	if j.task.isBulk {
+	if j.task.batch != nil {
 		s.bulk.recordBytes(now, byteCount)
 	}
 	expectedBytes := min(byteCount, a.pendingBytes)

@@ -11,7 +11,7 @@ const (
 	// A batch has at most batchWindowFactor TCP windows, so that a new reader opens many connections, and
 	// at most 1/batchShareDivisor of the waiting bytes, so that the last ones are spread over the holders.
 	batchWindowFactor = 8
-	batchShareDivisor = 16
+	batchShareDivisor = 32
 	minBatchBytes     = 64 << 10
 	// maxBatchTime bounds the time for which a batch occupies its holder's link.
 	maxBatchTime = 50 * time.Millisecond
@@ -22,7 +22,8 @@ const (
 type partState int
 
 const (
-	partWaiting partState = iota
+	partNew partState = iota
+	partWaiting
 	partBatched
 	partAlone
 	partDone
@@ -69,7 +70,8 @@ type Backlog[T any] struct {
 	parts     partList[T]
 	// waitingBytes is the size of the waiting parts, and runningBytes that of the batches.
 	waitingBytes, runningBytes int64
-	unassignedCount            int
+	// assignedCount running batches have a holder, and unassignedCount have none.
+	waitingCount, assignedCount, unassignedCount int
 }
 
 // NewBacklog returns an empty backlog of s.
@@ -77,8 +79,11 @@ func NewBacklog[T any](s *Scheduler) *Backlog[T] {
 	return &Backlog[T]{scheduler: s, byURL: map[string]*holder[T]{}}
 }
 
-// Add appends part. Its holders are the verified mirrors, or all if none is verified.
+// Add appends part, unless it has been removed. Its holders are the verified mirrors, or all if none is verified.
 func (b *Backlog[T]) Add(part *Part[T], mirrors []Mirror) {
+	if part.state == partDone {
+		return
+	}
 	hasVerified := slices.ContainsFunc(mirrors, func(mirror Mirror) bool { return mirror.Verified })
 	part.holders = make([]*holder[T], 0, len(mirrors))
 	for index := range mirrors {
@@ -94,8 +99,13 @@ func (b *Backlog[T]) Add(part *Part[T], mirrors []Mirror) {
 		known.mirror, known.server = *mirror, b.scheduler.findServer(mirror)
 		known.parts, part.holders = append(known.parts, part), append(part.holders, known)
 	}
-	b.parts = append(b.parts, part)
-	b.waitingBytes += part.ByteCount
+	part.state, b.parts = partWaiting, append(b.parts, part)
+	b.countWaiting(part, 1)
+}
+
+func (b *Backlog[T]) countWaiting(part *Part[T], change int) {
+	b.waitingCount += change
+	b.waitingBytes += int64(change) * part.ByteCount
 }
 
 // Remove ends part, which a batch of several has delivered or the caller no longer needs. It reports false
@@ -105,7 +115,7 @@ func (b *Backlog[T]) Remove(part *Part[T]) bool {
 		return false
 	}
 	if part.state == partWaiting {
-		b.waitingBytes -= part.ByteCount
+		b.countWaiting(part, -1)
 	}
 	part.state, part.batch = partDone, nil
 	return true
@@ -124,19 +134,31 @@ func (b *Backlog[T]) Take(now time.Time) *Batch[T] {
 	// The oldest part goes first, so that one with only distant holders does not wait for all others.
 	chosen, _ := b.findBestHolder(now, first)
 	if chosen == nil && b.unassignedCount < maxUnassignedCount {
-		b.unassignedCount++
 		return b.newBatch(nil, []*Part[T]{first})
 	}
-	if !s.bulk.hasRoom(now, &s.link) {
+	isGathering := first.ByteCount < b.computeShare() && b.waitingBytes < 2*b.computeShare() && b.waitingCount < 2*MaxBatchPartCount
+	isBelowShare := chosen != nil && s.bulk.isBelowShare(b.assignedCount)
+	if isGathering || (!isBelowShare && !s.bulk.hasRoom(now, &s.link, s.distances.deviation)) {
 		return nil
 	}
-	if chosen == nil || !chosen.server.hasBulkRoom(now) {
+	if chosen == nil || (!isBelowShare && !chosen.server.hasBulkRoom(now)) {
 		chosen = b.chooseHolder(now)
 	}
 	if chosen == nil {
 		return nil
 	}
 	return b.newBatch(chosen, b.collectParts(now, chosen))
+}
+
+// countBatch adds change to the number of running batches of h, which may be nil.
+func (b *Backlog[T]) countBatch(h *holder[T], change int) {
+	if h == nil {
+		b.unassignedCount += change
+		return
+	}
+	window := &b.scheduler.bulk
+	window.backlogCount += min(b.assignedCount+change, 1) - min(b.assignedCount, 1)
+	b.assignedCount += change
 }
 
 // isUsable reports whether a request to h would be sent, and probably not refused.
@@ -147,7 +169,7 @@ func (b *Backlog[T]) isUsable(now time.Time, h *holder[T]) bool {
 // predictFinishTime returns the time that h needs for a batch that begins with part.
 func (b *Backlog[T]) predictFinishTime(now time.Time, h *holder[T], part *Part[T]) time.Duration {
 	byteCount := max(part.ByteCount, minBatchBytes)
-	return b.scheduler.predictBulkTime(now, h.server, byteCount) + computeTransferTime(h.server.pendingBytes, h.server.predictRate(now))
+	return b.scheduler.predictBulkTime(now, h.server, byteCount) + computeTransferTime(h.server.pendingBytes, h.server.predictBulkRate(now))
 }
 
 // findBestHolder returns the usable holder that would deliver part first, with or without room, or nil.
@@ -183,10 +205,15 @@ func (b *Backlog[T]) chooseHolder(now time.Time) (best *holder[T]) {
 	return best
 }
 
+// computeShare returns the size of a batch that leaves enough for the other holders.
+func (b *Backlog[T]) computeShare() int64 {
+	return min((b.waitingBytes+b.runningBytes)/batchShareDivisor, PieceSize)
+}
+
 // collectParts returns the parts of the next batch of h, of which there is at least one.
 func (b *Backlog[T]) collectParts(now time.Time, h *holder[T]) (parts []*Part[T]) {
-	limit := min(batchWindowFactor*b.scheduler.predictWindow(h.server), int64(h.server.predictRate(now)*maxBatchTime.Seconds()), b.waitingBytes/batchShareDivisor)
-	limit = min(max(limit, minBatchBytes), PieceSize)
+	limit := min(batchWindowFactor*b.scheduler.predictWindow(h.server), int64(h.server.predictBulkRate(now)*maxBatchTime.Seconds()), b.computeShare())
+	limit = max(limit, minBatchBytes)
 	for part := h.parts.peek(); part != nil && len(parts) < MaxBatchPartCount; part = h.parts.peek() {
 		if limit -= part.ByteCount; limit < 0 && len(parts) > 0 {
 			break
@@ -202,7 +229,7 @@ func (b *Backlog[T]) requeue(parts []*Part[T], failed *holder[T]) {
 	for _, part := range parts {
 		part.state, part.batch = partWaiting, nil
 		part.holders = slices.DeleteFunc(part.holders, func(other *holder[T]) bool { return other == failed })
-		b.waitingBytes += part.ByteCount
+		b.countWaiting(part, 1)
 		for _, other := range part.holders {
 			byHolder[other] = append(byHolder[other], part)
 		}

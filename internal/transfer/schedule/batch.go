@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// minCachedWait is the wait at its holder from which a popular piece of a backlog may use a cache. Without such
+// load, a pass through a cache costs time, and evicts the files of other readers.
+const minCachedWait = 250 * time.Millisecond
+
 // Batch is the parts that one job obtains. The job of a single part is that of any piece. The job of several
 // asks only their holder: where another job would ask a further server, it returns its parts to the backlog.
 type Batch[T any] struct {
@@ -17,8 +21,9 @@ type Batch[T any] struct {
 	byteCount int64
 }
 
-// batchControl is what a job of several parts needs of its [Batch].
+// batchControl is what a job needs of its [Batch].
 type batchControl interface {
+	isBacklogEmpty() bool
 	releaseParts()
 	isDone() bool
 }
@@ -28,12 +33,13 @@ func (b *Backlog[T]) newBatch(h *holder[T], parts []*Part[T]) *Batch[T] {
 	for _, part := range parts {
 		part.state, part.batch = partBatched, batch
 		batch.byteCount += part.ByteCount
+		b.countWaiting(part, -1)
 	}
 	if len(parts) == 1 {
 		parts[0].state, parts[0].batch = partAlone, nil
 	}
-	b.waitingBytes -= batch.byteCount
 	b.runningBytes += batch.byteCount
+	b.countBatch(h, 1)
 	return batch
 }
 
@@ -42,11 +48,11 @@ func (b *Batch[T]) AssignTask(now time.Time, task *Task) {
 	if b.holder == nil {
 		return
 	}
-	task.isBulk = true
+	task.batch = b
 	if len(b.Parts) > 1 {
-		task.batch, task.ByteCount, task.Waits = b, b.byteCount, false
+		task.hasParts, task.ByteCount, task.Waits = true, b.byteCount, false
 		task.Read = &Read{ByteCount: task.Read.ByteCount, FirstPieceIndex: task.PieceIndex, hasBegun: task.Read.hasBegun}
-	} else if b.backlog.scheduler.findCopyCount(now, task.Object) > 0 {
+	} else if b.holder.server.load.Wait >= minCachedWait && b.backlog.scheduler.findCopyCount(now, task.Object) > 0 {
 		return // The job chooses between the holders and the caches.
 	}
 	task.PreferredURL = b.holder.mirror.URL
@@ -55,9 +61,7 @@ func (b *Batch[T]) AssignTask(now time.Time, task *Task) {
 // Close is called once, after the job has ended. The parts of a batch of several that are left wait again.
 func (b *Batch[T]) Close() {
 	b.backlog.runningBytes -= b.byteCount
-	if b.holder == nil {
-		b.backlog.unassignedCount--
-	}
+	b.backlog.countBatch(b.holder, -1)
 	if len(b.Parts) == 1 {
 		b.Parts[0].state = partDone
 	}
@@ -70,6 +74,8 @@ func (b *Batch[T]) releaseParts() {
 		b.backlog.requeue(parts, b.holder)
 	}
 }
+
+func (b *Batch[T]) isBacklogEmpty() bool { return b.backlog.IsEmpty() }
 
 func (b *Batch[T]) isDone() bool {
 	return !slices.ContainsFunc(b.Parts, func(part *Part[T]) bool { return part.state != partDone })

@@ -11,6 +11,9 @@ import (
 const (
 	serverRateGain = 2
 	linkRateGain   = 3
+	// The link's gain falls to minLinkRateGain as responses come up to maxBulkDelay later than their round trip.
+	minLinkRateGain = 1.5
+	maxBulkDelay    = 30 * time.Millisecond
 	// initialBulkRate, in bytes a second, is assumed of a link that carries no request of a backlog.
 	initialBulkRate = 24 << 20
 )
@@ -34,6 +37,8 @@ type bulkWindow struct {
 	reservedRate float64
 	byteCount    int64
 	requestCount int
+	// backlogCount backlogs have a running batch.
+	backlogCount int
 
 	averageRate, peakRate float64
 	updatedAt             time.Time
@@ -52,13 +57,26 @@ func (w *bulkWindow) predictRate(now time.Time) float64 {
 	return w.peakRate * math.Exp(-float64(min(now.Sub(w.updatedAt), bulkRateInterval))/float64(bulkRateLifetime))
 }
 
-func (w *bulkWindow) hasRoom(now time.Time, l *link) bool {
+// isBelowShare reports whether a backlog with batchCount running batches has less than half of an equal share. It may
+// then exceed the limits, since the backlog that has just freed some room would always take it first.
+func (w *bulkWindow) isBelowShare(batchCount int) bool {
+	return 2*w.backlogCount*batchCount <= w.requestCount && (batchCount == 0 || w.backlogCount > 1)
+}
+
+func (w *bulkWindow) hasRoom(now time.Time, l *link, queueDelay time.Duration) bool {
 	maxBytes := min(l.capacity*maxBacklogTime.Seconds(), maxBulkBytes)
-	return w.requestCount < minBulkRequestCount || (w.reservedRate < linkRateGain*w.predictRate(now) && float64(w.byteCount) < maxBytes)
+	gain := minLinkRateGain + (linkRateGain-minLinkRateGain)*computeFreshness(queueDelay, maxBulkDelay)
+	return w.requestCount < minBulkRequestCount || (w.reservedRate < gain*w.predictRate(now) && float64(w.byteCount) < maxBytes)
+}
+
+// predictBulkRate ignores a measured rate below the stated one, which the reader's own requests may have caused. A slow
+// server keeps its reservations for longer, and so gets fewer requests anyway.
+func (s *server) predictBulkRate(now time.Time) float64 {
+	return max(s.computeStatedRate(now), s.predictRate(now))
 }
 
 func (s *server) hasBulkRoom(now time.Time) bool {
-	return s.runningCount == 0 || (s.runningCount < maxIdleCount && s.reservedRate < serverRateGain*s.predictRate(now))
+	return s.runningCount == 0 || (s.runningCount < maxIdleCount && s.reservedRate < serverRateGain*s.predictBulkRate(now))
 }
 
 // predictBulkTime returns the time that a request for byteCount takes if source has no other.
@@ -67,7 +85,7 @@ func (s *Scheduler) predictBulkTime(now time.Time, source *server, byteCount int
 	if len(source.idle) == 0 {
 		total += source.predictSetupTime()
 	}
-	return total + max(source.predictSlowStart(byteCount, s.predictWindow(source)), computeTransferTime(byteCount, source.predictRate(now)))
+	return total + max(source.predictSlowStart(byteCount, s.predictWindow(source)), computeTransferTime(byteCount, source.predictBulkRate(now)))
 }
 
 // reserveRate is called before the attempt takes its connection.
@@ -89,4 +107,19 @@ func (a *Attempt) releaseLink() {
 		window.requestCount--
 		a.bulkBytes = 0
 	}
+}
+
+// hasWaitingBacklog reports whether the job is of a backlog that has other uses for the link than a second request.
+func (j *Job) hasWaitingBacklog() bool { return j.task.batch != nil && !j.task.batch.isBacklogEmpty() }
+
+// delaysBacklog reports whether a response that is on schedule should be compared with other servers anyway, because
+// its backlog has nothing else to wait for. It lowers wakeAt to the next such comparison.
+func (a *Attempt) delaysBacklog(now time.Time, wakeAt *time.Time) bool {
+	j := a.job
+	if j.task.batch == nil || len(j.running) > 1 {
+		return false
+	}
+	*wakeAt = minTime(*wakeAt, now.Add(bulkRateInterval))
+	hasSample := a.hasResponse() && now.Sub(a.respondedAt) >= bulkRateInterval && !now.Before(j.scheduler.starvedUntil)
+	return hasSample && !j.hasWaitingBacklog() && !a.isLimitedByLink(now)
 }

@@ -59,9 +59,9 @@ type Task struct {
 	// Wake asks the caller to call [Job.Poll] soon. It must not call the scheduler.
 	Wake func()
 
-	// isBulk means that a [Backlog] has admitted the job. batch is set if it has several parts.
-	isBulk bool
-	batch  batchControl
+	// batch is set if a [Backlog] has admitted the job. hasParts means that it has several.
+	batch    batchControl
+	hasParts bool
 }
 
 // Stage says where a job's candidates come from.
@@ -154,7 +154,7 @@ func (s *Scheduler) StartJob(now time.Time, task Task, mirrors []Mirror) *Job {
 		task.Read = &Read{ByteCount: task.ByteCount, FirstPieceIndex: task.PieceIndex}
 	}
 	job := &Job{scheduler: s, task: task, neededCount: max(task.AnswerCount, 1), startedAt: now}
-	if task.batch == nil {
+	if !task.hasParts {
 		job.addFoundHolder(now)
 	}
 	job.addCandidates(Listed, mirrors)

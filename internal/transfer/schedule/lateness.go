@@ -30,12 +30,13 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 		outlook.respondingCount++
 		deadline = a.computeTransferDeadline(now)
 	}
-	if due := maxTime(deadline, minTime(s.starvedUntil, deadline.Add(silenceFactor*maxTimerLag))); now.Before(due) {
+	if due := maxTime(deadline, minTime(s.starvedUntil, deadline.Add(silenceFactor*maxTimerLag))); !now.Before(due) {
+		a.releaseLink()
+	} else if !a.delaysBacklog(now, wakeAt) {
 		outlook.timelyCount++
 		*wakeAt = minTime(*wakeAt, due)
 		return
 	}
-	a.releaseLink()
 	if a.hasResponse() {
 		outlook.remainingTime = min(outlook.remainingTime, a.predictRemainingTime(now))
 	}

@@ -83,10 +83,10 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 			j.scheduleRetry(now, best.candidate, shared.result)
 			continue
 		}
-		if outlook.hedgeBytes > 0 && !s.budget.tryReserve(now, outlook.hedgeBytes) {
+		if outlook.hedgeBytes > 0 && (j.hasWaitingBacklog() || !s.budget.tryReserve(now, outlook.hedgeBytes)) {
 			break
 		}
-		if j.task.batch != nil && (j.attemptCount > 0 || best.tier != preferredTier) {
+		if j.task.hasParts && (j.attemptCount > 0 || best.tier != preferredTier) {
 			j.releaseBatch(now)
 			break
 		}
@@ -106,7 +106,7 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 			step.Probes = s.appendProbe(step.Probes, now, next.server, isStuck && j.task.Waits)
 		}
 	}
-	if isStuck && j.task.batch != nil {
+	if isStuck && j.task.hasParts {
 		j.releaseBatch(now)
 	} else if isStuck {
 		j.handleNoCandidate(now, outlook, step)

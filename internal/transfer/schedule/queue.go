@@ -29,7 +29,7 @@ type queue struct {
 }
 
 func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
-	if job.task.isBulk { // It takes no share of the window, so no other job waits for it.
+	if job.task.batch != nil { // It takes no share of the window, so no other job waits for it.
 		job.queueIndex, job.admittedAt, job.progressAt = -1, now, now
 		return
 	}

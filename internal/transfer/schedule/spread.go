@@ -111,7 +111,7 @@ func (j *Job) addCaches(now time.Time) {
 	if region != "" {
 		cacheCount = max(cacheCount, 1)
 	}
-	if j.isLookup() || cacheCount <= j.cacheCount {
+	if j.isLookup() || (j.task.batch != nil && j.task.PreferredURL != "") || cacheCount <= j.cacheCount {
 		return
 	}
 	j.cacheCount = cacheCount
