@@ -20,8 +20,9 @@ from mirrormesh._bridge import Session, reraise_callers_timeout
 from mirrormesh._cache_guards import install_cache_guards
 from mirrormesh._chained_url import get_chained_options
 from mirrormesh._file import ArchiveFile
+from mirrormesh._get import encode_destination, finish_downloads, plan_downloads
 from mirrormesh._output import open_output
-from mirrormesh._response import ABSENCE_RECORD, Response
+from mirrormesh._response import ABSENCE_RECORD, PATH_RECORD, Response
 from mirrormesh._xarray_guard import install_xarray_guard
 from mirrormesh.errors import RetiredError
 
@@ -35,6 +36,26 @@ def _convert_offsets(offsets: Offsets, path_count: int) -> list[int | None]:
     """Return one offset for each path. JSON cannot encode NumPy's integers."""
     offsets = offsets if isinstance(offsets, list) else [offsets] * path_count
     return [None if offset is None else operator.index(offset) for offset in offsets]
+
+
+def _receive_ranges(response: Response, paths: list[str], on_error: str) -> list[bytes | FileNotFoundError]:
+    """Return the result for each of paths, to which the response for a directory appends its files."""
+    parts: list[list[bytes]] = [[] for _ in paths]
+    absences: dict[int, FileNotFoundError] = {}
+    with closing(response):
+        for kind, index, payload in response.iterate_path_records():
+            if kind == PATH_RECORD:
+                paths.append(payload.decode())
+                parts.append([])
+            elif kind != ABSENCE_RECORD:
+                parts[index].append(payload)
+            else:
+                absences[index] = FileNotFoundError(payload.decode())
+                if on_error == "raise":
+                    raise absences[index]
+    parts.reverse()  # Each list is freed once it is joined.
+    contents = [b"".join(parts.pop()) for _ in paths]
+    return [absences.get(index, content) for index, content in enumerate(contents)]
 
 
 class _DefaultSelection(dict[str, Any]):
@@ -145,10 +166,13 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         with closing(self._send_request(operation, path)) as response:
             entries = response.read_records()
         for entry in entries:
-            if len(self._entries) >= MAX_CACHED_ENTRY_COUNT:
-                self._entries.clear()
-            self._entries[entry["name"]] = entry.copy()
+            self._cache_entry(entry)
         return entries
+
+    def _cache_entry(self, entry: Entry) -> None:
+        if len(self._entries) >= MAX_CACHED_ENTRY_COUNT:
+            self._entries.clear()
+        self._entries[entry["name"]] = entry.copy()
 
     def _list_entries(self, operation: str, path: str) -> list[Entry]:
         try:
@@ -208,6 +232,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             for name in list(entries):
                 while name != root and (name := posixpath.dirname(name)) and name not in entries:
                     entries[name] = {"name": name, "type": "directory", "size": 0}
+                    self._cache_entry(entries[name])
         return dict(sorted(entries.items())) if detail else sorted(entries)
 
     def _has_entry(self, path: str) -> bool:
@@ -282,15 +307,53 @@ class MirrorMeshFileSystem(AbstractFileSystem):
                 raise
             return sorted(names)
 
-    def get(self, rpath: Any, lpath: Any, *args: Any, **kwargs: Any) -> None:
-        """Download files. fsspec would name the copy of a name like "run[1].csv" as that of a pattern."""
-        if isinstance(rpath, str) and isinstance(lpath, str | os.PathLike) and self._is_literal_name(rpath):
-            lpath = os.path.expanduser(lpath)
-            if (os.path.isdir(lpath) or lpath.endswith(("/", os.sep))) and not rpath.endswith("/"):
-                lpath = os.path.join(lpath, posixpath.basename(rpath))
-            if self.isfile(rpath):
-                rpath, lpath = [rpath], [lpath]
-        super().get(rpath, lpath, *args, **kwargs)
+    def _is_named_directory(self, path: Any) -> bool:
+        return isinstance(path, str) and (not has_magic(path) or self._is_literal_name(path)) and self.isdir(path)
+
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **kwargs: Any,
+    ) -> None:
+        """Download files together. fsspec would name the copy of a name like "run[1].csv" as that of a pattern."""
+
+        def save_file(path: str, destination: Any) -> None:
+            with callback.branched(path, destination) as child:
+                self.get_file(path, destination, callback=child, **kwargs)
+
+        if isinstance(rpath, str) and isinstance(lpath, str | os.PathLike):
+            # The bridge lists a whole directory while it downloads. A callback needs the number of files first.
+            is_tree = recursive and maxdepth is None and callback is DEFAULT_CALLBACK
+            is_tree = is_tree and encode_destination(lpath) is not None and self._is_named_directory(rpath)
+            if is_tree or self._is_literal_name(rpath):
+                lpath = os.path.expanduser(lpath)
+                if (os.path.isdir(lpath) or lpath.endswith(("/", os.sep))) and not rpath.endswith("/"):
+                    lpath = os.path.join(lpath, posixpath.basename(self._strip_protocol(rpath)))
+                if is_tree:
+                    response = self._send_request("save", rpath, destinations=[encode_destination(lpath)])
+                    finish_downloads(response, save_file, callback.relative_update)
+                    return
+                if self.isfile(rpath):
+                    rpath, lpath = [rpath], [lpath]
+        pairs = plan_downloads(self, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **kwargs)
+        callback.set_size(len(pairs))
+        directories = {path.rpartition("/")[0] for path, _ in pairs}
+        paths: dict[str, str] = {}  # Of several paths with one destination, the last is saved.
+        for path, destination in pairs:
+            encoded = encode_destination(destination) if len(pairs) > 1 and path not in directories else None
+            if encoded is None:
+                save_file(path, destination)
+            if encoded is None or encoded in paths:
+                callback.relative_update()
+            if encoded is not None:
+                paths[encoded] = self._strip_protocol(path)
+        if paths:
+            response = self._send_request("save", "", paths=list(paths.values()), destinations=list(paths))
+            finish_downloads(response, save_file, callback.relative_update)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **kwargs: Any) -> bytes:
         """Return the verified bytes [start:end] of a file."""
@@ -318,22 +381,14 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         """
         paths = self._strip_protocol(list(paths))
         bounds = {"starts": _convert_offsets(starts, len(paths)), "ends": _convert_offsets(ends, len(paths))}
-        parts: list[list[bytes]] = [[] for _ in paths]
-        absences: dict[int, FileNotFoundError] = {}
-        with closing(self._send_request("read_many", "", 0, 0, paths=paths, **bounds)) as response:
-            for kind, index, payload in response.iterate_path_records():
-                if kind != ABSENCE_RECORD:
-                    parts[index].append(payload)
-                    continue
-                absences[index] = FileNotFoundError(payload.decode())
-                if on_error == "raise":
-                    raise absences[index]
-        parts.reverse()  # Each list is freed once it is joined.
-        contents = [b"".join(parts.pop()) for _ in paths]
-        return [absences.get(index, content) for index, content in enumerate(contents)]
+        return _receive_ranges(self._send_request("read_many", "", 0, 0, paths=paths, **bounds), paths, on_error)
 
     def cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", **kwargs: Any) -> Any:
         """Read one file, or several concurrently. on_error is as in cat_ranges, or "omit"."""
+        paths: list[str] = []
+        if recursive and not kwargs and self._is_named_directory(path):  # The bridge lists it while it downloads.
+            contents = _receive_ranges(self._send_request("read_many", str(path)), paths, on_error)
+            return dict(zip(paths, contents, strict=True))
         paths = self.expand_path(path, recursive=recursive)
         if recursive:
             directories = {name.rpartition("/")[0] for name in paths}  # No directory is empty.

@@ -86,6 +86,39 @@ class ReadTest(unittest.TestCase):
             actual = {path.name: path.read_bytes() for path in Path(directory).iterdir()}
         self.assertEqual(actual, {name: name.encode() for name in SPECIAL_NAMES})
 
+    def test_get_names_its_copies_as_fsspec_does(self) -> None:
+        cases: list[tuple[Any, str, dict[str, Any]]] = [
+            (source, destination, {"recursive": True, **options})
+            for source in ("data/table", "data/table/", "mirrormesh://data/names", "data/table/year=202[56]")
+            for destination in ("", "new", "new/")
+            for options in ({}, {"maxdepth": 2})
+        ]
+        cases += [("data/**/*.parquet", "new", {}), ([*PARTITION_FILES, "data/large.bin"], "flat/", {})]
+        for source, destination, options in cases:
+            trees = []
+            for get in (fsspec.AbstractFileSystem.get, type(self.fs).get):
+                with tempfile.TemporaryDirectory() as directory:
+                    get(self.fs, source, f"{directory}/{destination}", **options)
+                    paths = Path(directory).rglob("*")
+                    trees.append({path.relative_to(directory): path.is_file() and path.read_bytes() for path in paths})
+            self.assertTrue(trees[0] and trees[0] == trees[1], f"{source=} {destination=} {options=}")
+
+    def test_get_of_many_files_keeps_correct_ones_and_raises_local_errors(self) -> None:
+        with tempfile.TemporaryDirectory() as directory:
+            callback = fsspec.Callback()
+            self.fs.get("data/names/", directory, recursive=True, callback=callback)
+            self.assertEqual((callback.value, callback.size), (len(SPECIAL_NAMES) + 1,) * 2)
+            correct, modified, *_ = (Path(directory, name) for name in SPECIAL_NAMES)
+            inode = correct.stat().st_ino
+            modified.write_bytes(b"modified")
+            with modified.open("rb") as descriptor:
+                self.fs.get("data/names/", directory, recursive=True)
+                self.assertEqual((correct.stat().st_ino, descriptor.read()), (inode, modified.name.encode()))
+            self.assertRaises(NotADirectoryError, self.fs.get, "data/names/", f"{correct}/inner", recursive=True)
+            self.assertRaises(FileNotFoundError, self.fs.get, ["data/empty", "data/absent"], f"{directory}/")
+            paths = ["data/empty", "data/retired.zarr/depth/c/0/0"]
+            self.assertRaises(RetiredError, self.fs.get, paths, f"{directory}/")
+
     def test_ranges_equal_slices(self) -> None:
         for path, content in {"data/names/100%.txt": b"100%.txt", "data/empty": b""}.items():
             for start, end in itertools.product([None, 0, 3, numpy.int64(5), 8, 20, -2, -20], repeat=2):

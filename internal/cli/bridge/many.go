@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
@@ -21,7 +22,15 @@ const (
 	bytesRecord = 'B'
 	// absenceRecord has the message for a path that the epoch lacks.
 	absenceRecord = 'A'
+	// pathRecord has the path of the next index in a directory.
+	pathRecord = 'P'
+	// savedRecord and declinedRecord have a path, a NUL and its destination, and no index.
+	savedRecord    = 'S'
+	declinedRecord = 'D'
 )
+
+// readOutageTimeout is how long a read of many ranges outlasts an outage. Its caller usually computes, and can retry.
+const readOutageTimeout = 10 * time.Second
 
 // recordOutput is safe for concurrent use.
 type recordOutput struct {
@@ -49,15 +58,30 @@ func (w rangeWriter) Write(data []byte) (int, error) {
 	return w.records.writeRecord(bytesRecord, w.index, data)
 }
 
-// resolvedPath is the file at an index of request.Paths, unless absence is set.
+// resolvedPath is the file at an index of request.Paths, or of the files under request.Path, unless absence is set.
 type resolvedPath struct {
 	index   int
+	path    string
 	file    client.File
 	absence error
 }
 
-// resolvePaths yields every path of r, from one listing of those paths.
+// resolvePaths yields r.Paths or, without that list, the files under r.Path.
 func (s Server) resolvePaths(ctx context.Context, r request) iter.Seq2[resolvedPath, error] {
+	if r.Paths != nil {
+		return s.resolveList(ctx, r)
+	}
+	return func(yield func(resolvedPath, error) bool) {
+		index := -1
+		s.Archive.Walk(ctx, r.Path, r.Epoch)(func(file client.File, err error) bool {
+			index++
+			return yield(resolvedPath{index: index, path: file.Path, file: file}, err)
+		})
+	}
+}
+
+// resolveList yields every one of r.Paths, from one listing of those paths.
+func (s Server) resolveList(ctx context.Context, r request) iter.Seq2[resolvedPath, error] {
 	return func(yield func(resolvedPath, error) bool) {
 		indexesByPath := map[string][]int{}
 		for index, path := range r.Paths {
@@ -75,7 +99,7 @@ func (s Server) resolvePaths(ctx context.Context, r request) iter.Seq2[resolvedP
 				return false
 			}
 			for _, index := range indexesByPath[paths[0]] {
-				if !yield(resolvedPath{index, file, err}, nil) {
+				if !yield(resolvedPath{index, paths[0], file, err}, nil) {
 					return false
 				}
 			}
@@ -107,7 +131,7 @@ func (s Server) resolvePaths(ctx context.Context, r request) iter.Seq2[resolvedP
 	}
 }
 
-// readRanges sends r.Paths[i][r.Starts[i]:r.Ends[i]] for every i, in any order.
+// readRanges sends r.Paths[i][r.Starts[i]:r.Ends[i]] for every i, or the whole files under r.Path, in any order.
 func (s Server) readRanges(ctx context.Context, r request, output io.Writer) error {
 	if len(r.Starts) != len(r.Paths) || len(r.Ends) != len(r.Paths) {
 		return fmt.Errorf("%w: startCount=%d and endCount=%d must equal pathCount=%d", client.ErrInvalidArgument, len(r.Starts), len(r.Ends), len(r.Paths))
@@ -115,13 +139,19 @@ func (s Server) readRanges(ctx context.Context, r request, output io.Writer) err
 	records := &recordOutput{output: output}
 	return s.Archive.ReadFiles(ctx, func(yield func(client.FileRequest, error) bool) {
 		s.resolvePaths(ctx, r)(func(next resolvedPath, err error) bool {
-			if next.absence != nil {
+			start, end := int64(0), next.file.Size
+			switch {
+			case err != nil:
+			case next.absence != nil:
 				_, err = records.writeRecord(absenceRecord, next.index, []byte(next.absence.Error()))
+			case r.Paths == nil:
+				_, err = records.writeRecord(pathRecord, next.index, []byte(next.path))
+			default:
+				start, end = clampIndex(r.Starts[next.index], 0, end), clampIndex(r.Ends[next.index], end, end)
 			}
 			if err != nil {
 				return yield(client.FileRequest{}, err)
 			}
-			start, end := clampIndex(r.Starts[next.index], 0, next.file.Size), clampIndex(r.Ends[next.index], next.file.Size, next.file.Size)
 			if start >= end && next.file.RetiredEpoch == 0 {
 				return true
 			}
@@ -130,7 +160,7 @@ func (s Server) readRanges(ctx context.Context, r request, output io.Writer) err
 				return err
 			}}, nil)
 		})
-	}, client.ReadFilesOptions{})
+	}, client.ReadFilesOptions{OutageTimeout: readOutageTimeout})
 }
 
 // clampIndex returns the offset that index has in a Python slice of size bytes. nil stands for defaultOffset.

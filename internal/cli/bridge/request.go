@@ -28,6 +28,8 @@ type request struct {
 	// Starts and Ends are the bounds of Python slices.
 	Starts []*int64 `json:"starts"`
 	Ends   []*int64 `json:"ends"`
+	// Destinations are absolute local paths. Without Paths it has one, for the directory Path.
+	Destinations []string `json:"destinations"`
 }
 
 // hashReferencePattern matches a path that the client would parse as a hash without a leading slash.
@@ -82,6 +84,8 @@ func (s Server) runOperation(ctx context.Context, r request, output responseWrit
 		return s.readFile(ctx, r, output)
 	case "read_many":
 		return s.readRanges(ctx, r, output)
+	case "save":
+		return s.saveFiles(ctx, r, output)
 	case "stat":
 		return s.describePath(ctx, r, encoder)
 	case "date":
@@ -138,7 +142,7 @@ func (s Server) describePath(ctx context.Context, r request, encoder *json.Encod
 	if !errors.Is(resolveErr, client.ErrNotFound) && !errors.Is(resolveErr, client.ErrRetired) {
 		return resolveErr
 	}
-	for _, err := range s.Archive.List(ctx, r.Path, client.ListOptions{Epoch: r.Epoch}) {
+	for _, err := range s.Archive.List(ctx, r.Path, client.ListOptions{Epoch: r.Epoch, Recursive: true}) {
 		if err == nil {
 			return encoder.Encode(newDirectoryEntry(r.Path))
 		}
