@@ -18,6 +18,9 @@ type Options struct {
 	// StateDirectory, if set, is where the newest verified epoch is kept between runs, so that no
 	// server can return the user to an older one. The round trips to regions are kept there too.
 	StateDirectory string
+	// ListingName, if set with StateDirectory, keeps the manifest pages that the client reads there, under this name.
+	// With the same name, Snapshot.Walk of a later run downloads only the subtrees that have changed. Use the directory's path.
+	ListingName string
 	// CacheBytes bounds the cache of manifest pages. The default is 32 MiB.
 	CacheBytes int64
 	// BusyTimeout is how long a read that has received nothing waits while every mirror is overloaded,

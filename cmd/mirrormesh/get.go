@@ -70,6 +70,9 @@ deleted, unless the archive itself has published it.`,
 			if err != nil {
 				return err
 			}
+			if options.recursive {
+				global.listingName = formatListingName(reference)
+			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 				if options.recursive {
 					return options.downloadTree(command, archive, reference)

@@ -37,6 +37,8 @@ type globalOptions struct {
 	json        bool
 	// manifestCacheBytes is client.Options.CacheBytes.
 	manifestCacheBytes int64
+	// listingName is client.Options.ListingName.
+	listingName string
 	// noWait is client.Options.NoWait.
 	noWait bool
 	// isOneCommand is client.Options.IsOneCommand. Commands that change the archive set it.

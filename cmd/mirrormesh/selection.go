@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,8 @@ type selectionFlags struct {
 	options   selection.Options
 	filesFrom string
 	isDryRun  bool
+	// keepsListing stores the listing for a later run.
+	keepsListing bool
 	// selector is set by parse.
 	selector *selection.Selector
 }
@@ -119,6 +122,9 @@ func (f *selectionFlags) run(global *globalOptions, command *cobra.Command, path
 	if err != nil {
 		return err
 	}
+	if f.keepsListing {
+		global.listingName = formatListingName(path)
+	}
 	return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 		found, err := f.locate(command.Context(), archive, path)
 		defer found.close()
@@ -140,6 +146,9 @@ func (f *selectionFlags) warnOfUnusedIncludes(command *cobra.Command) {
 		printLine(command.ErrOrStderr(), "warning: --include=%q matches no file", pattern)
 	}
 }
+
+// formatListingName is never empty, and ignores a trailing slash.
+func formatListingName(directory string) string { return strings.TrimSuffix(directory, "/") + "/" }
 
 func listFiles(files ...client.File) iter.Seq2[client.File, error] {
 	return func(yield func(client.File, error) bool) {

@@ -24,7 +24,7 @@ type verifyOptions struct {
 }
 
 func newVerifyCommand(global *globalOptions) *cobra.Command {
-	var options verifyOptions
+	options := verifyOptions{selection: selectionFlags{keepsListing: true}}
 	command := &cobra.Command{
 		Use:   "verify DIRECTORY --as PATH",
 		Short: "Check a local copy against the manifest",

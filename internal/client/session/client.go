@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/pagefile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -95,6 +97,11 @@ func New(file *trustfile.File, options model.Options) (*Client, error) {
 	c.DigestLookupSlots = semaphore.NewWeighted(maxDigestLookupCount)
 	c.Freshness.client, c.Freshness.onUnconfirmed, c.Freshness.isOneCommand = c, options.OnUnconfirmed, options.IsOneCommand
 	c.SearchesBeforeMark = options.SearchesBeforeMark
+	if options.ListingName != "" && options.StateDirectory != "" {
+		key := signing.HashBytes("listing-name/1", append(c.ArchiveID[:], options.ListingName...))
+		c.Pages.File = pagefile.Open(filepath.Join(options.StateDirectory, "listings"), key)
+		c.Pages.getEpoch = func() uint64 { return c.Checkpoint().Header.Epoch }
+	}
 	c.Lifetime, c.cancel = context.WithCancel(context.Background())
 	c.refresher.firstAttempt, c.refresher.endFirstAttempt = context.WithCancel(c.Lifetime)
 	return c, nil
@@ -107,6 +114,7 @@ func (c *Client) Close() error {
 	c.closeMutex.Unlock()
 	c.background.Wait()
 	c.Downloader.Close()
+	c.Pages.File.Close()
 	c.HTTPClient.CloseIdleConnections()
 	var distances []protocol.Distance
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {

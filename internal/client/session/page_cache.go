@@ -7,6 +7,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/pagefile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -27,6 +28,9 @@ type pageCache struct {
 	// blake3Index and sha256Index map the start of a hash to a cached leaf that has it. Each is nil
 	// until the first lookup of its kind. They hold no pointers, so the garbage collector skips them.
 	blake3Index, sha256Index map[uint64]signing.Hash
+	// File, if set, has the pages of earlier runs, and receives every new one with the result of getEpoch.
+	File     *pagefile.File
+	getEpoch func() uint64
 }
 
 func newPageCache(maxBytes int64) *pageCache {
@@ -40,8 +44,13 @@ func newPageCache(maxBytes int64) *pageCache {
 // Page implements [manifest.PageSource].
 func (p *pageCache) Page(hash signing.Hash) (*manifest.Page, error) {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if page, ok := p.pages.Get(hash); ok {
+	page, ok := p.pages.Get(hash)
+	p.mutex.Unlock()
+	if ok {
+		return page, nil
+	}
+	if page = p.File.Get(hash); page != nil {
+		p.AddPages(manifest.PageSet{hash: page})
 		return page, nil
 	}
 	return nil, &manifest.MissingPageError{Hash: hash}
@@ -49,6 +58,9 @@ func (p *pageCache) Page(hash signing.Hash) (*manifest.Page, error) {
 
 // AddPages makes pages the most recently used.
 func (p *pageCache) AddPages(pages manifest.PageSet) {
+	if p.File != nil {
+		p.File.Add(pages, p.getEpoch())
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for hash, page := range pages {

@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/read"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
 // Snapshot implements client.Snapshot.
@@ -59,6 +60,11 @@ func (s Snapshot) Walk(ctx context.Context, selection model.Selection) iter.Seq2
 		ranges, err := convertSelection(s.Directory, selection)
 		if err != nil {
 			return err
+		}
+		if stored := s.client.Pages.File; stored != nil && stored.Epoch != 0 {
+			// With the pages that have changed, the scan finds all others on the disk. It fetches whatever this fails to.
+			changes := protocol.Scan{Prefix: manifest.FormatPrefix(s.Directory), Ranges: ranges, ChangedOnly: true}
+			_ = listing.ScanManifest(ctx, s.client, protocol.Query{Scan: &changes, AsOf: min(stored.Epoch, s.client.Checkpoint().Header.Epoch)}, func(manifest.Entry) bool { return true })
 		}
 		return listing.ScanDirectory(ctx, s.client, s.Epoch, listing.Directory{Path: s.Directory, Ranges: ranges}, func(child model.Child) bool { return yield(child.File) })
 	})
