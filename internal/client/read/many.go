@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxPendingCount bounds the files of one call that are requested and not yet received.
-	maxPendingCount = 16384
+	maxPendingCount = 8192
 	// maxOrderedBytes bounds the bytes of those files if they are received in order.
 	maxOrderedBytes      = 64 << 20
 	defaultReceiverCount = 64

@@ -39,7 +39,7 @@ func (p *piece) newPlan() jobPlan {
 	r := p.read
 	plan := jobPlan{
 		task:    schedule.Task{Object: r.Object.ID, PieceIndex: p.span.Offset / PieceSize, ByteCount: p.span.Length, Read: &r.shared, Waits: true},
-		mirrors: r.Mirrors, send: p.sendRequest, onStep: p.handleStep,
+		mirrors: r.listMirrors(), send: p.sendRequest, onStep: p.handleStep,
 		mayRunInline: p.span.Length < p.outputBytes, // handleStep then never calls the output.
 	}
 	if r.Relay != nil && p.span.Length == r.Object.Size && !r.Relay.isClaimed.Load() {

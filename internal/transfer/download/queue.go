@@ -18,7 +18,7 @@ const (
 	minDispatchInterval = time.Millisecond
 	maxDispatchInterval = 20 * time.Millisecond
 	// No request starts while a queue's consumers have yet to release maxHeldBytes.
-	maxHeldBytes = 32 << 20
+	maxHeldBytes = 16 << 20
 	// A queue runs as many requests as the process may keep idle connections, within these bounds.
 	minQueueRequestCount, maxQueueRequestCount = 32, 512
 )
@@ -47,7 +47,7 @@ type Queue struct {
 
 	// added holds the new parts until the next poll, so that a read does not wait for the scheduler's mutex.
 	addedMutex sync.Mutex
-	added      []*queuedPart
+	added      []addedPart
 
 	// The Downloader's mutex guards these. deliveredAt is the time of the last piece.
 	backlog     *schedule.Backlog[*queuedPiece]
@@ -57,11 +57,15 @@ type Queue struct {
 // queuedPiece is a piece in a queue. finish is called once, unless the piece is withdrawn or the queue is closed.
 type queuedPiece struct {
 	*piece
-	mirrors []Mirror
-	finish  func(error)
+	finish func(error)
 }
 
 type queuedPart = schedule.Part[*queuedPiece]
+
+type addedPart struct {
+	*queuedPart
+	mirrors []Mirror
+}
 
 // StartQueue returns a queue whose reads end with ctx. The caller closes it.
 func (d *Downloader) StartQueue(ctx context.Context, options QueueOptions) *Queue {
@@ -78,16 +82,12 @@ func (q *Queue) Close() {
 }
 
 func (q *Queue) addPiece(p *piece, finish func(error)) *queuedPart {
-	queued := &queuedPiece{piece: p, mirrors: p.read.Mirrors, finish: finish}
-	if p.read.ListMirrors != nil {
-		queued.mirrors = p.read.ListMirrors()
-	}
-	part := &queuedPart{Owner: queued, ByteCount: p.span.Length}
+	part := addedPart{&queuedPart{Owner: &queuedPiece{p, finish}, ByteCount: p.span.Length}, p.read.listMirrors()}
 	q.addedMutex.Lock()
 	q.added = append(q.added, part)
 	q.addedMutex.Unlock()
 	wakeup.Signal(q.woken)
-	return part
+	return part.queuedPart
 }
 
 // withdrawPart reports whether the finish function of part will not be called.
@@ -122,7 +122,7 @@ func (q *Queue) dispatchBatches() {
 		q.addedMutex.Unlock()
 		q.downloader.UseScheduler(func(*schedule.Scheduler) {
 			for _, part := range added {
-				q.backlog.Add(part, part.Owner.mirrors)
+				q.backlog.Add(part.queuedPart, part.mirrors)
 			}
 		})
 		for q.heldBytes.Load() < maxHeldBytes && q.requestCount.Load() < maxRequestCount {
@@ -144,14 +144,13 @@ func (q *Queue) startBatch() bool {
 	d := q.downloader
 	d.mutex.Lock()
 	batch := q.backlog.Take(time.Now())
+	d.mutex.Unlock()
 	if batch == nil {
-		d.mutex.Unlock()
 		return false
 	}
 	last := batch.Parts[len(batch.Parts)-1].Owner
 	ctx, plan := last.read.ctx, q.planPiece(last)
-	batch.AssignTask(time.Now(), &plan.task)
-	d.mutex.Unlock()
+	d.UseScheduler(func(*schedule.Scheduler) { batch.AssignTask(time.Now(), &plan.task) })
 	if len(batch.Parts) > 1 {
 		send := func(ctx context.Context, call *Call) schedule.Result { return q.sendBatch(ctx, call, batch.Parts) }
 		ctx, plan = q.ctx, jobPlan{task: plan.task, mirrors: plan.mirrors, send: send, onStep: func(schedule.State) error {
@@ -183,14 +182,15 @@ func (q *Queue) startBatch() bool {
 	return true
 }
 
-// planPiece is called with the mutex held. A queue that has delivered bytes waits for busy servers, as a read that has begun does.
+// planPiece returns the plan of a new job of p. A queue that has delivered bytes waits for busy servers, as a read that has begun does.
 func (q *Queue) planPiece(p *queuedPiece) jobPlan {
+	plan := p.newPlan()
+	q.downloader.mutex.Lock()
+	defer q.downloader.mutex.Unlock()
 	p.read.shared.ByteCount = q.addedBytes.Load()
 	if !q.deliveredAt.IsZero() {
 		p.read.shared.MarkBegun()
 	}
-	plan := p.newPlan()
-	plan.mirrors = p.mirrors
 	return plan
 }
 
@@ -200,10 +200,7 @@ func (q *Queue) runPiece(p *queuedPiece, started *jobRun, step *schedule.Step) e
 	isOutage, err := d.RepeatDuringOutage(p.read.ctx, func() error {
 		if started == nil {
 			p.release()
-			d.mutex.Lock()
-			plan := q.planPiece(p)
-			d.mutex.Unlock()
-			return d.runJob(p.read.ctx, plan)
+			return d.runJob(p.read.ctx, q.planPiece(p))
 		}
 		defer func() { started = nil }()
 		return started.runFromStep(p.read.ctx, step)

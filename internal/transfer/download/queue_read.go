@@ -34,6 +34,7 @@ func (f *Fetched) WriteTo(output io.Writer) (int64, error) {
 	}
 	r := f.piece.read
 	r.output = output
+	defer func() { r.output = nil }() // The backlog may retain the piece for a while.
 	err := f.piece.writeVerified(r.writeGroups)
 	return r.result.ByteCount, err
 }

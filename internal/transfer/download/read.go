@@ -46,7 +46,7 @@ type Request struct {
 	// Length is the number of bytes. Zero or less means up to the end.
 	Length  int64
 	Mirrors []Mirror
-	// ListMirrors, if set, replaces Mirrors for each piece in a [Queue], so that a long read uses current holders.
+	// ListMirrors, if set, replaces Mirrors for each piece, so that a long read uses current holders.
 	ListMirrors func() []Mirror
 	// Queue, if set, runs the read beside its others.
 	Queue *Queue
@@ -170,6 +170,13 @@ func (d *Downloader) ReadWithProof(ctx context.Context, request Request, output 
 		return err
 	}
 	return only.writeVerified(only.output)
+}
+
+func (r *Request) listMirrors() []Mirror {
+	if r.ListMirrors != nil {
+		return r.ListMirrors()
+	}
+	return r.Mirrors
 }
 
 // trimGroups returns the requested part of groups, which start at offset.

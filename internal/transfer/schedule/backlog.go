@@ -97,6 +97,7 @@ func (b *Backlog[T]) Add(part *Part[T], mirrors []Mirror) {
 			b.byURL[mirror.URL], b.holders = known, append(b.holders, known)
 		}
 		known.mirror, known.server = *mirror, b.scheduler.findServer(mirror)
+		known.parts.peek() // A holder that is never chosen must not retain every part.
 		known.parts, part.holders = append(known.parts, part), append(part.holders, known)
 	}
 	part.state, b.parts = partWaiting, append(b.parts, part)
