@@ -20,7 +20,7 @@ s5cmd)
 	s5cmd --no-sign-request --endpoint-url "$url" --log error "$@" cp "s3://files/$DATA_SET/*" "$OUTPUT/"
 	;;
 rclone)
-	rclone copy --quiet --s3-provider Other --s3-endpoint "$url" "$@" ":s3:files/$DATA_SET" "$OUTPUT"
+	rclone copy --config "" --s3-provider Other --s3-endpoint "$url" "$@" ":s3:files/$DATA_SET" "$OUTPUT"
 	;;
 curl)
 	s5cmd --no-sign-request --endpoint-url "$url" ls "s3://files/$DATA_SET/*" |

@@ -5,6 +5,7 @@ package listing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -58,7 +59,7 @@ func ScanDirectory(ctx context.Context, c *session.Client, epoch model.Epoch, di
 		scan.AfterPath, scan.AfterAddedEpoch = prefix+lastName, manifest.NewestEpoch
 	}
 	if epoch.Number > 0 {
-		err = ScanManifest(ctx, c, protocol.Query{Scan: &scan, AsOf: epoch.Number}, func(entry manifest.Entry) bool {
+		err = scanFromCache(ctx, c, protocol.Query{Scan: &scan, AsOf: epoch.Number}, func(entry manifest.Entry) bool {
 			child := model.Child{Name: entry.Path[len(prefix):]}
 			if directory.IsShallow {
 				child.Name = manifest.NewChild(prefix, entry).Name
@@ -102,4 +103,20 @@ func CheckEmptyDirectory(directory string, epoch model.Epoch) error {
 		return nil
 	}
 	return epoch.ConvertMiss(fmt.Errorf("directory %q: %w in epoch %d", directory, model.ErrNotFound, epoch.Number))
+}
+
+// scanFromCache is [ScanManifest] that first reads the cached pages one at a time, so a short listing costs only its own entries.
+func scanFromCache(ctx context.Context, c *session.Client, query protocol.Query, visit func(manifest.Entry) bool) error {
+	header, rest := c.Checkpoint().Header, *query.Scan
+	if query.AsOf <= header.Epoch && c.CheckSkippedEpoch(ctx, query.AsOf) == nil {
+		err := query.RunScan(manifest.Tree{Root: header.ManifestRoot, Source: c.Pages}, func(entry manifest.Entry) bool {
+			rest.AfterPath, rest.AfterAddedEpoch = entry.Path, entry.AddedEpoch
+			return visit(entry)
+		})
+		if !errors.Is(err, manifest.ErrMissingPage) {
+			return err
+		}
+	}
+	query.Scan = &rest
+	return ScanManifest(ctx, c, query, visit)
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 	"time"
 
@@ -68,7 +69,7 @@ func (c *Client) Resolve(ctx context.Context, reference lookup.Reference) (looku
 		}
 	}
 	converted := convertClientFile(file)
-	converted.IsUnconfirmed = file.IsUnconfirmed
+	converted.IsUnconfirmed, converted.ResolvedEpoch = file.IsUnconfirmed, cmp.Or(epoch, c.client.Epoch().Number)
 	return converted, translateError(err)
 }
 
@@ -82,12 +83,18 @@ func convertClientFile(file client.File) lookup.File {
 
 // RefreshEpoch implements lookup.Catalog.
 func (c *Client) RefreshEpoch(ctx context.Context) (uint64, error) {
-	epoch, _, err := c.ConfirmEpoch(ctx)
-	return epoch, err
+	newest, err := c.client.FindNewestEpoch(ctx)
+	return newest.Number, translateError(err)
 }
 
 // ConfirmEpoch implements lookup.Catalog.
 func (c *Client) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+	// Selecting a known epoch asks a server only if the certificate has expired. That certificate covers any epoch that is loaded after it.
+	if known := c.client.Epoch().Number; known > 0 {
+		if _, err := c.client.SelectEpoch(ctx, known); err == nil && !c.client.Epoch().IsUnconfirmed {
+			return c.client.Epoch().Number, true, nil
+		}
+	}
 	newest, err := c.client.FindNewestEpoch(ctx)
 	return newest.Number, err == nil && !newest.IsUnconfirmed, translateError(err)
 }
@@ -170,6 +177,23 @@ func ConvertMirrors(mirrors []client.Mirror) []download.Mirror {
 func (c *Client) ReadRange(ctx context.Context, file lookup.File, offset, length int64, output io.Writer) (int64, error) {
 	result, err := c.client.ReadFile(ctx, convertFile(file), client.ReadOptions{Range: client.Range{Offset: offset, Length: length}}, output)
 	return result.ByteCount, translateError(err)
+}
+
+// ReadRanges implements lookup.BulkReader.
+func (c *Client) ReadRanges(ctx context.Context, requests iter.Seq[lookup.RangeRequest]) {
+	converted := func(yield func(client.FileRequest, error) bool) {
+		for request := range requests {
+			receive := func(content io.WriterTo) error {
+				request.Receive(content)
+				return nil
+			}
+			if !yield(client.FileRequest{File: convertFile(request.File), Range: client.Range{Offset: request.Span.Offset, Length: request.Span.Length}, Receive: receive}, nil) {
+				return
+			}
+		}
+	}
+	// Only ctx can make it fail. A client that waits for a range must get its own 503 in an outage.
+	_ = c.client.ReadFiles(ctx, converted, client.ReadFilesOptions{OutageTimeout: time.Second})
 }
 
 func convertFile(file lookup.File) client.File {

@@ -119,7 +119,7 @@ func (c *Cache) Contains(object content.Object, offset int64) bool {
 
 // Open returns a Reader of the piece of object at offset, without waiting for its bytes. If the piece
 // is missing, fetch runs in the background and outlives the Reader. With a nil fetch, only a complete
-// piece is opened. Every error wraps [ErrUnavailable].
+// piece is opened, or without [Config.HasProofs] one that is arriving. Every error wraps [ErrUnavailable].
 func (c *Cache) Open(object content.Object, offset int64, fetch FetchFunc) (*Reader, error) {
 	return c.openPiece(object, offset, fetch, demandShare)
 }
@@ -145,26 +145,55 @@ func (c *Cache) openPiece(object content.Object, offset int64, fetch FetchFunc, 
 }
 
 func (c *Cache) createReader(object content.Object, offset int64, fetch FetchFunc, maxPinnedShare float64) (*Reader, error) {
-	key := newPieceKey(object, offset)
 	limitBytes := c.computeLimit()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	found, _, err := c.findOrFetchLocked(object, offset, fetch, maxPinnedShare, limitBytes)
+	if err != nil {
+		return nil, err
+	}
+	return c.newReaderLocked(found), nil
+}
+
+// Prefetch is OpenAhead without a Reader. The piece stays in the cache until the one call of unpin. isStarted reports whether fetch runs.
+func (c *Cache) Prefetch(object content.Object, offset int64, fetch FetchFunc) (unpin func(), isStarted bool, err error) {
+	limitBytes := c.computeLimit()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if float64(c.pinnedBytes) >= readAheadShare*float64(limitBytes) {
+		return nil, false, ErrFull
+	}
+	found, isStarted, err := c.findOrFetchLocked(object, offset, fetch, readAheadShare, limitBytes)
+	if err != nil {
+		return nil, false, err
+	}
+	c.pinLocked(found)
+	found.openedAt = time.Now()
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.unpinLocked(found)
+	}, isStarted, nil
+}
+
+func (c *Cache) findOrFetchLocked(object content.Object, offset int64, fetch FetchFunc, maxPinnedShare float64, limitBytes int64) (_ *entry, isStarted bool, _ error) {
+	key := newPieceKey(object, offset)
 	found := c.entries[key]
-	if c.isClosed || (fetch == nil && (found == nil || !found.isComplete())) {
-		return nil, ErrUnavailable
+	// A server must not wait for a piece that it may be fetching from the one that asks.
+	if c.isClosed || (fetch == nil && (found == nil || (c.config.HasProofs && !found.isComplete()))) {
+		return nil, false, ErrUnavailable
 	}
 	if found != nil {
-		return c.newReaderLocked(found), nil
+		return found, false, nil
 	}
 	created := c.newEntryLocked(key, object.Size)
 	if float64(c.pinnedBytes+created.costBytes) > maxPinnedShare*float64(limitBytes) {
-		return nil, ErrFull
+		return nil, false, ErrFull
 	}
 	evicted := c.evictLocked(limitBytes - created.costBytes)
 	c.insertLocked(created)
-	reader := c.newReaderLocked(created)
 	c.startFetchLocked(created, fetch, evicted)
-	return reader, nil
+	return created, true, nil
 }
 
 func (c *Cache) computeLimit() int64 {

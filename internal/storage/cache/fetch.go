@@ -27,14 +27,10 @@ func (c *Cache) writePiece(ctx context.Context, target *entry, fetch FetchFunc) 
 	if c.config.HasSpareInodes != nil && !c.config.HasSpareInodes() {
 		return fmt.Errorf("%w: the volume has no spare inodes", ErrUnavailable)
 	}
-	file, err := target.createFile()
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	defer func() { _ = file.Close() }() // The checksums detect a lost write.
-	output := &pieceWriter{target: target, file: file, byteCount: -target.proofLength}
+	output := &pieceWriter{target: target, byteCount: -target.proofLength}
+	defer func() { _ = output.file.Close() }() // The checksums detect a lost write.
 	output.checksum.SetSeed(c.checksumSeed)
-	err = fetch(ctx, target.piece, output)
+	err := fetch(ctx, target.piece, output)
 	switch {
 	case target.isComplete():
 		return nil
@@ -63,7 +59,8 @@ func (c *Cache) finishFetch(target *entry, err error) {
 // pieceWriter appends to the file of an entry, and publishes each whole group to its readers.
 type pieceWriter struct {
 	target *entry
-	file   *os.File
+	// file is nil until the first write, so a fetch that waits holds no descriptor.
+	file *os.File
 	// byteCount is the length of the piece's bytes that are written. It is negative within the proof.
 	byteCount int64
 	// checksum covers the written part of the current group, or of the proof.
@@ -75,7 +72,14 @@ func (w *pieceWriter) Write(data []byte) (int, error) {
 	if w.byteCount+int64(len(data)) > pieceLength {
 		return 0, fmt.Errorf("write piece: length=%d at offset=%d exceeds pieceLength=%d", len(data), w.byteCount, pieceLength)
 	}
-	if _, err := w.file.Write(data); err != nil {
+	var err error
+	if w.file == nil {
+		w.file, err = w.target.createFile()
+	}
+	if err == nil {
+		_, err = w.file.Write(data)
+	}
+	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	w.updateChecksums(data)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"math"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
@@ -70,6 +71,8 @@ type File struct {
 	IsRetired bool
 	// IsUnconfirmed means that no freshness certificate covers the epoch of the lookup.
 	IsUnconfirmed bool
+	// ResolvedEpoch is the epoch of the lookup. Only a BulkReader sets it.
+	ResolvedEpoch uint64
 }
 
 // ListEntry is a file or a subdirectory.
@@ -132,4 +135,19 @@ type Replica interface {
 type HolderReader interface {
 	// ReadRange writes verified bytes to output and returns their count.
 	ReadRange(ctx context.Context, file File, offset, length int64, output io.Writer) (int64, error)
+}
+
+// RangeRequest is one read of [BulkReader.ReadRanges].
+type RangeRequest struct {
+	File File
+	Span content.Span
+	// Receive gets the verified bytes, or their error, from content.WriteTo.
+	Receive func(content io.WriterTo)
+}
+
+// BulkReader is a HolderReader that reads many ranges with few requests.
+type BulkReader interface {
+	Catalog
+	// ReadRanges calls the Receive of each request, concurrently, unless ctx ends.
+	ReadRanges(ctx context.Context, requests iter.Seq[RangeRequest])
 }

@@ -61,7 +61,9 @@ type Reader struct {
 	cache  *cache.Cache
 	// replica is nil unless Catalog is one.
 	replica lookup.Replica
-	blocked atomic.Pointer[blocklist.List]
+	// prefetcher is nil unless Catalog is a BulkReader.
+	prefetcher *prefetcher
+	blocked    atomic.Pointer[blocklist.List]
 	// objectBytes went to verifying clients, diskBytes and cacheBytes to others. holderBytes were fetched.
 	objectBytes, diskBytes, holderBytes, cacheBytes, damagedReads prometheus.Counter
 }
@@ -83,6 +85,9 @@ func New(config Config) (*Reader, error) {
 	r.replica, _ = config.Catalog.(lookup.Replica)
 	config.Cache.HasProofs = r.replica != nil
 	r.cache = cache.New(config.Cache)
+	if bulk, ok := config.Catalog.(lookup.BulkReader); ok {
+		r.prefetcher = newPrefetcher(bulk, r.cache)
+	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "mirrormesh_gateway_cache_bytes", Help: "Disk and memory in cached pieces."},
 		func() float64 { return float64(r.cache.DiskBytes()) })
 	return r, nil
@@ -92,4 +97,12 @@ func New(config Config) (*Reader, error) {
 func (r *Reader) RecordUnverifiedSend(id content.ID, span content.Span, byteCount int64) {
 	r.config.Deliveries.RecordSpan(id, span)
 	r.objectBytes.Add(float64(byteCount))
+}
+
+// Catalog returns the Catalog for clients' lookups. The Reader fetches ahead of those that read what they list.
+func (r *Reader) Catalog() lookup.Catalog {
+	if r.prefetcher == nil {
+		return r.config.Catalog
+	}
+	return r.prefetcher.order
 }
