@@ -124,12 +124,16 @@ func (p *partialFile) open(file client.File) (_ int64, err error) {
 		return p.open(file)
 	}
 	if err == nil {
-		// One byte is always read, so that a holder confirms that the path is current.
-		p.resumedCount = max(0, min(p.lock.limitPrefix(p.id, info.Size()), file.Size-1, p.maxResumedCount))
+		p.resumedCount = min(countResumedBytes(p.lock, file, info.Size()), p.maxResumedCount)
 		p.offset, p.reportedCount = p.resumedCount, p.resumedCount
 		p.observer.AddDone(0, p.offset)
 	}
 	return p.offset, convertNotExist(err)
+}
+
+// countResumedBytes always leaves one byte to read, so that a holder confirms that the path is current.
+func countResumedBytes(lock *lockFile, file client.File, partialSize int64) int64 {
+	return max(0, min(lock.limitPrefix(file.BLAKE3, partialSize), file.Size-1))
 }
 
 func (p *partialFile) Write(data []byte) (int, error) { return p.WriteAt(data, p.offset) }

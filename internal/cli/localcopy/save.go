@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path"
+	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
@@ -61,13 +62,13 @@ func (s Saver) SaveFiles(ctx context.Context, targets iter.Seq2[*Target, error])
 	}
 	smallFiles := &smallFileWriter{ctx: ctx, saver: s}
 	jobs := semaphore.NewWeighted(int64(cmp.Or(s.JobCount, math.MaxInt)))
-	receive := func(target *Target, content io.WriterTo) error {
+	receive := func(target *Target, offset int64, content io.WriterTo) error {
 		defer jobs.Release(1)
 		if target.File.Size <= maxSmallFileBytes {
 			smallFiles.writeFile(target, content)
 			return nil
 		}
-		result, err := s.saveLargeFile(readContext, target, content)
+		result, err := s.saveLargeFile(readContext, target, offset, content)
 		return s.Report(target, result, err)
 	}
 	err := s.Archive.ReadFiles(readContext, func(yield func(client.FileRequest, error) bool) {
@@ -76,7 +77,9 @@ func (s Saver) SaveFiles(ctx context.Context, targets iter.Seq2[*Target, error])
 				yield(client.FileRequest{}, err)
 				return
 			}
-			if !yield(client.FileRequest{File: target.File, Receive: func(content io.WriterTo) error { return receive(target, content) }}, nil) {
+			request := client.FileRequest{File: target.File, Range: client.Range{Offset: s.predictResumedCount(target)}}
+			request.Receive = func(content io.WriterTo) error { return receive(target, request.Range.Offset, content) }
+			if !yield(request, nil) {
 				return
 			}
 		}
@@ -85,7 +88,30 @@ func (s Saver) SaveFiles(ctx context.Context, targets iter.Seq2[*Target, error])
 	return cmp.Or(context.Cause(readContext), err)
 }
 
-func (s Saver) saveLargeFile(ctx context.Context, target *Target, content io.WriterTo) (FileResult, error) {
+// predictResumedCount returns the number of bytes of target that an earlier run has left, unless another process changes that.
+func (s Saver) predictResumedCount(target *Target) int64 {
+	if target.File.Size <= maxSmallFileBytes {
+		return 0
+	}
+	directory, err := s.OpenDirectory(path.Dir(target.Path))
+	if err != nil {
+		return 0
+	}
+	defer func() { _ = directory.Close() }() // Nothing is written through a directory handle.
+	info, err := directory.Lstat(formatPartialName(target.File.BLAKE3, client.Range{}, path.Base(target.Path)))
+	if err != nil {
+		return 0
+	}
+	var record *lockFile
+	if file, err := directory.OpenFile(formatPartialPrefix(client.Range{}, path.Base(target.Path))+lockSuffix, os.O_RDONLY|syscall.O_NONBLOCK, 0); err == nil {
+		defer func() { _ = file.Close() }() // It is read-only.
+		record = &lockFile{file: file}
+	}
+	return countResumedBytes(record, target.File, info.Size())
+}
+
+// saveLargeFile uses content, which starts at contentOffset, if the download does.
+func (s Saver) saveLargeFile(ctx context.Context, target *Target, contentOffset int64, content io.WriterTo) (FileResult, error) {
 	directory, err := s.OpenDirectory(path.Dir(target.Path))
 	if err != nil {
 		return FileResult{}, err
@@ -94,7 +120,7 @@ func (s Saver) saveLargeFile(ctx context.Context, target *Target, content io.Wri
 	read := func(ctx context.Context, options client.ReadOptions, output io.Writer) (result client.ReadResult, err error) {
 		result.File = target.File
 		offset, err := options.Prepare(target.File)
-		if err == nil && offset == 0 && content != nil {
+		if err == nil && offset == contentOffset && content != nil {
 			result.ByteCount, err = writeContent(content, output)
 		} else if err == nil {
 			result.ByteCount, err = readRest(ctx, s.Archive, target.File, offset, output)
