@@ -14,7 +14,7 @@ var selectableFiles = map[string][]byte{"a.csv": {1}, "b.txt": {2, 2}, "raw/c.cs
 func TestEveryCommandTakesTheSameSelection(t *testing.T) {
 	f := newReaderFixture(t, 1)
 	f.publishUnder("set", selectableFiles)
-	f.checkNoError(os.WriteFile("list", []byte("\ufeff./b.txt\r\n\r\n  \r\nraw/\r\nraw/c.csv\r\nrawer/é f.csv"), 0o644))
+	f.checkNoError(os.WriteFile("list", []byte("\ufeff./b.txt\r\n\r\n  \r\nraw/\rraw/c.csv\r\nrawer/é f.csv"), 0o644))
 	for index, test := range []struct{ flags, expected []string }{
 		{[]string{"--include", "*.csv"}, []string{"a.csv", "raw/c.csv", "rawer/é f.csv"}},
 		{[]string{"--include", "/raw", "--include", "/b.*"}, []string{"b.txt", "raw/c.csv", "raw/deep/d.bin"}},
@@ -90,6 +90,8 @@ func TestInvalidSelectionIsRefused(t *testing.T) {
 			t.Errorf("list=%q has exported %q, %v", list, sums, err)
 		}
 	}
+	f.checkNoError(os.WriteFile("list", []byte("a.csv \n"), 0o644))
+	f.checkContains(f.run(exitNotFound, "du", "set", "--files-from", "list"), "the spaces around it")
 	f.run(exitUsage, "ls", "set", "--include", "[")
 	f.run(exitUsage, "get", "set/a.csv", "--include", "*.csv")
 	f.run(exitUsage, "du", "set", "--files-from", "")

@@ -61,6 +61,8 @@ func TestTagNamesOneVersionOfADirectory(t *testing.T) {
 		mesh.requireText(mesh.run("tag", "store", "v1", "--epoch", firstEpoch, "--key", key), "in epoch "+firstEpoch)
 		mesh.run("tag", "store/", "v2", "--key", key)
 	}
+	mesh.requireText(mesh.run("du", "store", "--tag", "v1", "--json"), `"epoch": `+firstEpoch+",")
+	mesh.requireText(mesh.run("get", "-r", "store", "--tag", "v1", "-o", t.TempDir(), "--delete", "--json"), `"epoch": `+firstEpoch+",")
 	mesh.requireExitCode(1, "a tag never changes", "tag", "store", "v1", "--key", key)
 	mesh.requireExitCode(1, "may change only", "tag", "/", "v1", "--key", key)
 	mesh.requireExitCode(2, "tag name", "tag", "store", "v 3", "--key", key)
@@ -70,4 +72,5 @@ func TestTagNamesOneVersionOfADirectory(t *testing.T) {
 		t.Fatalf("fields=%q, expected v1 of epoch=%s and v2", fields, firstEpoch)
 	}
 	mesh.requireText(mesh.run("get", "store/a", "--epoch", fields[4], "-o", "-"), "second")
+	mesh.requireText(mesh.run("get", "store/a", "--tag", "v1", "-o", "-"), "first")
 }

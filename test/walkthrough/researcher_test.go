@@ -103,6 +103,8 @@ mirrormesh publish survey --as surveys/2026 --key "$KEY"`)
 	reading.skipInstallSections()
 	m.runSection(reading, "Download files", "surveys/", "results.csv")
 	m.runScript(`cmp results.csv survey/results.csv && diff -r copy survey && rm results.csv`)
+	m.runSection(reading, "Select files", "download  2026/results.csv")
+	m.runScript(`cmp tables/2026/results.csv survey/results.csv && test ! -e tables/2026/large.bin`)
 	m.runScript(`mirrormesh get -r surveys/2026 -o from-liar --server "$PUBLIC_URL" && diff -r from-liar survey`)
 	runDashboardCommands(m.machine)
 	// The manual's reader sees the gateway start before typing the next command.

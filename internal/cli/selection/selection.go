@@ -5,6 +5,7 @@ package selection
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,7 @@ func New(options Options) (*Selector, error) {
 func ReadPaths(list io.Reader) ([]string, error) {
 	paths, byteCount := []string{}, 0
 	lines := bufio.NewScanner(textfile.NewReader(list))
+	lines.Split(scanLines)
 	for lineNumber := 1; lines.Scan(); lineNumber++ {
 		line := lines.Text()
 		if byteCount += len(line) + 1; lineNumber > MaxPathCount || byteCount > maxListBytes {
@@ -83,6 +85,14 @@ func ReadPaths(list io.Reader) ([]string, error) {
 		paths = append(paths, line)
 	}
 	return paths, lines.Err()
+}
+
+// scanLines is [bufio.ScanLines], except that a carriage return alone also ends a line.
+func scanLines(data []byte, atEOF bool) (int, []byte, error) {
+	if index := bytes.IndexAny(data, "\r\n"); index >= 0 && index+1 < len(data) && data[index] == '\r' && data[index+1] != '\n' {
+		return index + 1, data[:index], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }
 
 // String returns a digest that is equal for equal options.
@@ -199,7 +209,11 @@ func (s *Selector) CheckPathsFound() error {
 	slices.Sort(missing)
 	var failures []error
 	for _, listed := range missing[:min(len(missing), maxNamedCount)] {
-		failures = append(failures, fmt.Errorf("listed path %q: %w", listed, client.ErrNotFound))
+		err := fmt.Errorf("listed path %q: %w", listed, client.ErrNotFound)
+		if listed != strings.TrimSpace(listed) {
+			err = fmt.Errorf("%w; the spaces around it count as part of the path", err)
+		}
+		failures = append(failures, err)
 	}
 	if len(missing) > maxNamedCount {
 		failures = append(failures, fmt.Errorf("the directory lacks %d more listed paths", len(missing)-maxNamedCount))
