@@ -15,9 +15,13 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/gctuning"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/localcopy"
 )
+
+// treeHeapBytes keeps a recursive download within 256 MiB while it waits for a slow disk.
+const treeHeapBytes = 160 << 20
 
 func init() { registerCommand(newGetCommand) }
 
@@ -71,6 +75,7 @@ deleted, unless the archive itself has published it.`,
 				return err
 			}
 			if options.recursive {
+				gctuning.SetTarget(treeHeapBytes)
 				global.listingName = formatListingName(reference)
 			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {

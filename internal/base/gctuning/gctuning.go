@@ -6,18 +6,26 @@
 package gctuning
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 const (
-	// targetBytes leaves a quarter of 512 MB for the program, the runtime and fragmentation.
-	targetBytes          = 384_000_000
+	// defaultTargetBytes leaves a quarter of 512 MB for the program, the runtime and fragmentation.
+	defaultTargetBytes   = 384_000_000
 	minGrowthPercent     = 20
 	defaultGrowthPercent = 100
 )
+
+// targetBytes is 0 for the default.
+var targetBytes atomic.Int64
+
+// SetTarget replaces the heap size above which the collector runs more often, from its next cycle.
+func SetTarget(byteCount int64) { targetBytes.Store(byteCount) }
 
 // Start adjusts the collector after each of its cycles, unless GOGC is set. Call it once.
 func Start() {
@@ -38,6 +46,6 @@ func adjustGrowth(struct{}) {
 }
 
 func computeGrowthPercent(liveBytes int64) int {
-	percent := 100 * (targetBytes - liveBytes) / max(liveBytes, 1)
+	percent := 100 * (cmp.Or(targetBytes.Load(), defaultTargetBytes) - liveBytes) / max(liveBytes, 1)
 	return int(min(max(percent, minGrowthPercent), defaultGrowthPercent))
 }

@@ -23,7 +23,7 @@ func waitForGrowthPercent(t *testing.T, expected uint64) {
 func TestGrowthIsLimitedOnlyWhileTheHeapIsLarge(t *testing.T) {
 	t.Setenv("GOGC", "")
 	Start()
-	live := make([]byte, targetBytes)
+	live := make([]byte, defaultTargetBytes)
 	waitForGrowthPercent(t, minGrowthPercent)
 	runtime.KeepAlive(live)
 	waitForGrowthPercent(t, defaultGrowthPercent)

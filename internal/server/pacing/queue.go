@@ -44,7 +44,7 @@ const (
 	laneCount
 )
 
-// laneWeights are the shares of the lanes that have waiting flows. Repair thus always has a
+// laneWeights are the shares of the lanes that have waiting flows. Repair thus always has about a
 // sixth of the link, and takes at most a fifth from reads. Audits precede all of them.
 var laneWeights = [laneCount]float64{readLane: 4, reservedLane: 1, streamLane: 1, bulkLane: 0.25}
 
