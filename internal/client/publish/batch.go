@@ -19,7 +19,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
@@ -140,11 +142,13 @@ func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (u
 
 func (p *publication) newBatch(members *membership.Membership, directory map[identity.PublicKey]download.Mirror, items []upload.Item) upload.Batch {
 	c := p.client
+	var distances []protocol.Distance
+	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) { distances = scheduler.Distances() })
 	return upload.Batch{
 		ArchiveID: c.ArchiveID, Key: p.key, Policy: members.ResolvePolicy(c.Genesis.Policy), Members: members,
 		LastValidEpoch: p.computeReceiptEpoch(), RefreshLastValidEpoch: p.refreshReceiptEpoch,
 		AllowsPurged: p.options.AllowPurged, CheckPurged: p.checkPurged,
-		Mirrors: directory, Items: items, HTTPClient: c.HTTPClient, ReadSpan: p.spotCheckSpan, PrepareRead: c.Downloader.Preconnect,
+		Mirrors: directory, Distances: distances, Items: items, HTTPClient: c.HTTPClient, ReadSpan: p.spotCheckSpan, PrepareRead: c.Downloader.Preconnect,
 		Link: &p.uplink, FetchProgress: upload.FetchProgress,
 	}
 }

@@ -124,13 +124,12 @@ func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) 
 	// A plan with few changes among many files has few in each part, so a batch spans parts.
 	var startBatch func([]*plannedFile) error
 	batches := newBatcher(streamingLimits, measureFile, func(batch []*plannedFile) error { return startBatch(batch) })
-	saveBatch := func(ctx context.Context, batch []*plannedFile) error {
-		_, err := p.saveBatch(ctx, batch, body)
-		return err
-	}
 	err = p.plan(ctx, func(ctx context.Context, window *batchWindow, part []*plannedFile) error {
 		startBatch = func(batch []*plannedFile) error {
-			return window.startBatch(ctx, func() error { return saveBatch(ctx, batch) })
+			return window.startBatch(ctx, func() error {
+				_, err := p.saveBatch(ctx, batch, body)
+				return err
+			})
 		}
 		_ = p.reportUnchanged(ctx, window, part) // It returns no error.
 		pending := selectFiles(part, func(file *plannedFile) bool { return file.isPending })
@@ -149,12 +148,11 @@ func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) 
 				return err
 			}
 		}
+		if len(part) == 0 {
+			return batches.flush()
+		}
 		return restoreFiles(ctx, p, window, resumed)
 	})
-	startBatch = func(batch []*plannedFile) error { return saveBatch(ctx, batch) }
-	if err == nil {
-		err = batches.flush()
-	}
 	if err == nil {
 		err = p.checkSources(ctx)
 	}

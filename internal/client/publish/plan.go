@@ -75,7 +75,7 @@ type publication struct {
 	receiptRejectionEpoch atomic.Uint64
 }
 
-// partVisitor receives the files of a plan in byte order of their paths, a part at a time. It may start batches in window.
+// partVisitor receives the files of a plan in byte order of their paths, a part at a time, and then an empty part. It may start batches in window.
 type partVisitor func(ctx context.Context, window *batchWindow, part []*plannedFile) error
 
 // plan decides each file's action in the newest verified epoch, and waits for the batches of visit, which may be nil.
@@ -103,7 +103,10 @@ func (p *publication) plan(ctx context.Context, visit partVisitor) (err error) {
 		if err := mergeExtraFiles(ctx, p, parts.addItem); err != nil {
 			return err
 		}
-		return parts.flush()
+		if err := parts.flush(); err != nil || visit == nil {
+			return err
+		}
+		return visit(ctx, window, nil)
 	})
 	return cmp.Or(err, p.summary.checkExtraPaths())
 }

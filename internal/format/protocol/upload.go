@@ -36,7 +36,7 @@ const (
 	// body the server has read. The answer is an encoded integer, which is 0 if the upload is not in progress.
 	ProgressParameter = "progress"
 	// JobParameter with such a value makes a POST without a body ask for the result of an offer with sources.
-	// The answer comes when there is one, or after a second. An unknown value gets status 409.
+	// The answer comes when there is one, or after half a second. An unknown value gets status 409.
 	JobParameter = "job"
 	// CancelParameter with JobParameter ends the fetch first. The server keeps what it has.
 	CancelParameter = "cancel"

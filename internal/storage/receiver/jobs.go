@@ -18,7 +18,7 @@ const (
 	maxJobCount      = 64
 	maxEndedJobCount = 512
 	// jobPollTimeout is how long the question about a running job waits for its end.
-	jobPollTimeout = time.Second
+	jobPollTimeout = 500 * time.Millisecond
 )
 
 // job is an upload whose bytes come from other holders. It outlasts the publisher's request.

@@ -24,9 +24,11 @@ import (
 const (
 	// requestBytes is about what one connection delivers in a round trip. Smaller objects share a request of that size, and a larger one is divided.
 	requestBytes = 2 << 20
-	// A fetch requests what this server's link carries in windowDuration, which covers two long round trips. More would only fill its queue.
-	windowDuration                         = 500 * time.Millisecond
-	minConnectionCount, maxConnectionCount = 2, 32
+	// A fetch requests what this server's link carries in a few round trips to its source. More would only fill that link's queue.
+	regionalWindowDuration, remoteWindowDuration = 150 * time.Millisecond, time.Second
+	minConnectionCount, maxConnectionCount       = 2, 32
+	// wholeWindow is the sum of the shares that the running tasks of a fetch may have.
+	wholeWindow = 1 << 20
 	// maxPieceCount bounds the buffers of all fetches. Without one, a large object is read from a single connection.
 	maxPieceCount     = 64
 	receiveBufferSize = 64 << 10
@@ -40,16 +42,22 @@ type Fetcher struct {
 	HTTPClient *http.Client
 	// FindPeer returns the address of the server with an index in the membership, if that may be contacted.
 	FindPeer func(serverIndex uint32) (download.Mirror, bool)
-	// GetLinkMbit returns this server's certified link rate, or 0.
-	GetLinkMbit func() int
-	Inbound     *inbound.Limiter
+	// GetLink returns this server's certified region and link rate, each of which may be zero.
+	GetLink func() (region string, linkMbit int)
+	Inbound *inbound.Limiter
 
 	pieceCount atomic.Int64
 }
 
-func (f *Fetcher) computeConnectionLimit() int64 {
-	windowBytes := int64(float64(f.GetLinkMbit()) * 1e6 / 8 * windowDuration.Seconds())
-	return min(max(cmp.Or(windowBytes, math.MaxInt64)/requestBytes, minConnectionCount), maxConnectionCount)
+// computeWindow returns the bytes that a fetch may have requested from source.
+func (f *Fetcher) computeWindow(source download.Mirror) int64 {
+	region, linkMbit := f.GetLink()
+	duration := remoteWindowDuration
+	if region != "" && region == source.Region {
+		duration = regionalWindowDuration
+	}
+	windowBytes := int64(float64(linkMbit) * 1e6 / 8 * duration.Seconds())
+	return min(max(cmp.Or(windowBytes, math.MaxInt64), minConnectionCount*requestBytes), maxConnectionCount*requestBytes)
 }
 
 // openRanges uses up to connectionCount connections. Several need a single range.
@@ -80,8 +88,13 @@ type task struct {
 	byteCount int64
 }
 
-func (t task) countConnections(limit int64) int64 {
-	return min(max(1, (t.byteCount+requestBytes-1)/requestBytes), limit)
+func (t task) countConnections() int64 {
+	return (min(t.byteCount, t.source.windowBytes) + requestBytes - 1) / requestBytes
+}
+
+// computeShare returns the task's part of wholeWindow.
+func (t task) computeShare() int64 {
+	return max(wholeWindow*min(t.byteCount, t.source.windowBytes)/t.source.windowBytes, wholeWindow/maxConnectionCount)
 }
 
 // outcome is the end of a task, whose indexes are those of the objects that it has not stored.
@@ -100,10 +113,9 @@ type fetch struct {
 	objects  []content.Object
 	progress *Progress
 	// sources has the remaining sources of each object, the next one first.
-	sources         [][]*peer
-	queue           []task
-	missing         []uint32
-	connectionLimit int64
+	sources [][]*peer
+	queue   []task
+	missing []uint32
 }
 
 // Fetch stores and commits each object of offer through upload. It asks the sources of an object in turn, and continues
@@ -114,18 +126,18 @@ func (f *Fetcher) Fetch(ctx context.Context, upload *holdings.Upload, offer prot
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	state := &fetch{Fetcher: f, upload: upload, objects: offer.Objects, progress: progress, connectionLimit: f.computeConnectionLimit()}
+	state := &fetch{Fetcher: f, upload: upload, objects: offer.Objects, progress: progress}
 	state.enqueueObjects(state.resolveSources(offer.Sources))
-	outcomes, connectionCount := make(chan outcome), int64(0)
+	outcomes, usedShare := make(chan outcome), int64(0)
 	progressTime, progressBytes := time.Now(), int64(0)
-	for len(state.queue) > 0 || connectionCount > 0 {
-		for ; len(state.queue) > 0 && connectionCount+state.queue[0].countConnections(state.connectionLimit) <= state.connectionLimit; state.queue = state.queue[1:] {
+	for len(state.queue) > 0 || usedShare > 0 {
+		for ; len(state.queue) > 0 && usedShare+state.queue[0].computeShare() <= wholeWindow; state.queue = state.queue[1:] {
 			next := state.queue[0]
-			connectionCount += next.countConnections(state.connectionLimit)
+			usedShare += next.computeShare()
 			tasks.Go(func() { outcomes <- state.runTask(ctx, next) })
 		}
 		ended := <-outcomes
-		connectionCount -= ended.countConnections(state.connectionLimit)
+		usedShare -= ended.computeShare()
 		if byteCount := progress.ReceivedBytes.Load(); byteCount > progressBytes || len(ended.indexes) == 0 {
 			progressTime, progressBytes = time.Now(), byteCount
 		}
@@ -153,7 +165,7 @@ func (f *fetch) resolveSources(serverIndexes [][]uint32) (indexes []uint32) {
 		for _, serverIndex := range serverIndexes[index] {
 			if peers[serverIndex] == nil {
 				if mirror, isFound := f.FindPeer(serverIndex); isFound {
-					peers[serverIndex] = &peer{Mirror: mirror, progress: f.progress}
+					peers[serverIndex] = &peer{Mirror: mirror, progress: f.progress, windowBytes: f.computeWindow(mirror)}
 				}
 			}
 			if source := peers[serverIndex]; source != nil {
@@ -227,7 +239,7 @@ func (f *fetch) receiveObjects(ctx context.Context, upload *holdings.Upload, res
 	for position, index := range result.indexes {
 		ranges[position] = protocol.RelayRange{ID: f.objects[index].ID, Start: offsets[index], End: f.objects[index].Size}
 	}
-	source, release := f.openRanges(ctx, result.source, ranges, result.countConnections(f.connectionLimit))
+	source, release := f.openRanges(ctx, result.source, ranges, result.countConnections())
 	defer release()
 	defer func() { _ = source.Close() }()
 	body := bufio.NewReaderSize(source, receiveBufferSize)

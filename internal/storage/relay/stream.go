@@ -37,7 +37,8 @@ func (e sourceError) Unwrap() error { return e.error }
 // peer is a source of one fetch.
 type peer struct {
 	download.Mirror
-	progress *Progress
+	progress    *Progress
+	windowBytes int64
 	// progressTime is that of the last byte from it.
 	progressTime atomic.Pointer[time.Time]
 }

@@ -42,13 +42,20 @@ func discardUploads(c *cheat) {
 
 // discardUploadsAtOnce deletes each upload before it returns the receipt, so the spot check fails.
 func discardUploadsAtOnce(c *cheat) {
+	var jobs sync.Map // upload ID -> []content.Object
 	c.publicWrappers = append(c.publicWrappers, func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if isUploadRequest(request) {
-				c.serveAndDelete(writer, request, next, c.peekUploadedObjects(request))
-			} else {
+			if !isUploadRequest(request) {
 				next.ServeHTTP(writer, request)
+				return
 			}
+			parameters, objects := request.URL.Query(), c.peekUploadedObjects(request)
+			if offered, isJob := jobs.Load(parameters.Get(protocol.JobParameter)); isJob {
+				objects = offered.([]content.Object)
+			} else if parameters.Has(protocol.UploadIDParameter) {
+				jobs.Store(parameters.Get(protocol.UploadIDParameter), objects)
+			}
+			c.serveAndDelete(writer, request, next, objects)
 		})
 	})
 }

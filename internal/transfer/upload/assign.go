@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,8 +10,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
@@ -46,19 +45,17 @@ func (s *Substitution) ListItems() []Item { return slices.Collect(maps.Values(s.
 
 // assignment is one round of new transfers.
 type assignment struct {
-	*collector
-	// itemIndexes holds the items to offer to each server.
-	itemIndexes map[signing.PublicKey][]uint32
+	*router
+	// candidates has, for each item, the operators that have signed or have an active transfer. holders are its new servers.
+	candidates [][]int
+	holders    [][]placement.ServerIndex
 	// isUsable and isVerified are by server index.
 	isUsable, isVerified []bool
 }
 
-// assignHolders starts transfers until each item has been offered to the ranks of the holder target,
-// and has enough receipts and active transfers for a quorum. If an item waits for substitutes, the
-// result delivers when they may be used. Otherwise it is nil.
-func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan time.Time) {
+func (c *collector) newAssignment() assignment {
 	serverCount := len(c.Members.Servers)
-	a := assignment{c, map[signing.PublicKey][]uint32{}, make([]bool, serverCount), make([]bool, serverCount)}
+	a := assignment{c.newRouter(), make([][]int, len(c.states)), make([][]placement.ServerIndex, len(c.states)), make([]bool, serverCount), make([]bool, serverCount)}
 	for serverIndex, server := range c.Members.Servers {
 		mirror, isKnown := c.Mirrors[server.Key]
 		a.isUsable[serverIndex] = isKnown && server.State == membership.ServerActive && c.failures[server.Key] == nil
@@ -73,15 +70,43 @@ func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan
 			a.isVerified[serverIndex] = false
 		}
 	}
-	for index := range c.states {
-		a.assignRanked(index)
+	hasStalledPush := make([]bool, serverCount)
+	for t := range c.running {
+		hasStalledPush[t.server] = hasStalledPush[t.server] || (t.sources == nil && t.isStalled)
 	}
+	for index, state := range c.states {
+		a.candidates[index] = slices.Clone(state.signers)
+		for _, t := range state.transfers {
+			// A job is not polled during the pushes, so it shares the fate of a push to its server.
+			isFailed := t.sources != nil && !t.isRetry && (!a.isUsable[t.server] || hasStalledPush[t.server])
+			if operator := c.Members.Servers[t.server].OperatorIndex; !t.isStalled && !isFailed && !slices.Contains(a.candidates[index], operator) {
+				a.candidates[index] = append(a.candidates[index], operator)
+			}
+		}
+	}
+	return a
+}
+
+// assignHolders starts transfers until each item has enough receipts and active transfers for a quorum. If an item
+// waits for substitutes, the result delivers when they may be used. Otherwise it is nil.
+func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan time.Time) {
+	a := c.newAssignment()
+	for _, t := range c.starved {
+		for _, index := range t.itemIndexes {
+			// The first repetition has the same items, and so replaces the holder's job.
+			if c.starvationCounts[t.server] < maxStarvationCount || !a.hasEnoughCandidates(int(index)) {
+				a.assign(int(index), t.server)
+			}
+		}
+	}
+	c.starved = nil
+	a.assignRanked()
 	for _, serverIndex := range c.stalledServers {
 		a.isUsable[serverIndex] = false
 	}
 	for index := range c.states {
 		a.assignExtension(index)
-		if c.hasEnoughCandidates(index) || c.Substitution == nil {
+		if a.hasEnoughCandidates(index) || c.Substitution == nil {
 			continue
 		}
 		if a.isWindowFull(index) {
@@ -93,12 +118,15 @@ func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan
 			substitutionTimer = time.After(delay)
 		}
 	}
-	for server, indexes := range a.itemIndexes {
-		for offered := range slices.Chunk(indexes, protocol.MaxUploadObjects) {
-			c.startTransfer(ctx, &transfer{batch: c, mirror: c.Mirrors[server], itemIndexes: offered})
-		}
-	}
+	a.routeItems(ctx, false)
 	return substitutionTimer
+}
+
+func (a assignment) routeItems(ctx context.Context, isRetry bool) {
+	for index, holders := range a.holders {
+		a.routeItem(index, holders)
+	}
+	a.startTransfers(ctx, isRetry)
 }
 
 // hasVerifiedQuorum reports whether more than two thirds of the operators have a verified server. The
@@ -113,31 +141,72 @@ func (a assignment) hasVerifiedQuorum() bool {
 	return len(operators) >= membership.QuorumSize(a.Members.StoringOperatorCount())
 }
 
-func (c *collector) hasEnoughCandidates(index int) bool {
-	return c.rule.IsMetBy(c.states[index].candidates)
-}
+func (a assignment) hasEnoughCandidates(index int) bool { return a.rule.IsMetBy(a.candidates[index]) }
 
 func (c *collector) getShard(index int) uint32 {
 	return content.Shard(c.Items[index].Object.ID, c.Policy.ShardBits)
 }
 
-// assign adds an item to the transfer of a usable server, unless its operator is a candidate already.
+// assign is addHolder for a usable server.
 func (a assignment) assign(index int, serverIndex placement.ServerIndex) {
-	server, state := a.Members.Servers[serverIndex], &a.states[index]
-	if !a.isUsable[serverIndex] || slices.Contains(state.candidates, server.OperatorIndex) {
-		return
+	if a.isUsable[serverIndex] {
+		a.addHolder(index, serverIndex)
 	}
-	a.itemIndexes[server.Key] = append(a.itemIndexes[server.Key], uint32(index))
-	state.candidates = append(state.candidates, server.OperatorIndex)
 }
 
-// assignRanked continues through the best-ranked Policy.RankedHolderCount servers.
-func (a assignment) assignRanked(index int) {
-	state, ranking := &a.states[index], a.table.FindWindow(a.getShard(index), &a.Policy, nil)
-	holderTarget := a.Policy.HolderTarget(a.Members.StoringOperatorCount())
-	for ; state.nextRank < len(ranking) && (state.nextRank < holderTarget || !a.hasEnoughCandidates(index)); state.nextRank++ {
-		a.assign(index, ranking[state.nextRank])
+// addHolder adds a server to the new holders of an item, unless its operator is a candidate already.
+func (a assignment) addHolder(index int, serverIndex placement.ServerIndex) {
+	if operator := a.Members.Servers[serverIndex].OperatorIndex; !slices.Contains(a.candidates[index], operator) {
+		a.candidates[index], a.holders[index] = append(a.candidates[index], operator), append(a.holders[index], serverIndex)
+		a.states[index].offered = append(a.states[index].offered, serverIndex)
+		a.loads[serverIndex].byteCount += a.Items[index].Object.Size
 	}
+}
+
+// assignRanked uses the best-ranked Policy.RankedHolderCount servers. A small batch goes to all ranks of the holder
+// target. A relayed one goes to the quorum of those that is predicted to finish first, largest item first,
+// and to the others as soon as one of that quorum fails or lags.
+func (a assignment) assignRanked() {
+	indexes := make([]int, len(a.Items))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes, func(left, right int) int { return cmp.Compare(a.Items[right].Object.Size, a.Items[left].Object.Size) })
+	holderTarget, firstIndexes := a.Policy.HolderTarget(a.Members.StoringOperatorCount()), map[content.Object]int{}
+	for _, index := range indexes {
+		if a.hasEnoughCandidates(index) {
+			continue
+		}
+		ranking, object := slices.Clone(a.table.FindWindow(a.getShard(index), &a.Policy, nil)), a.Items[index].Object
+		if firstIndex, isRepeated := firstIndexes[object]; isRepeated && len(a.states[index].offered) == 0 { // With the same holders it is sent once.
+			ranking = slices.Concat(a.holders[firstIndex], ranking)
+		} else if a.isRelayed {
+			firstIndexes[object] = index
+			a.sortByFinishTime(ranking[:min(holderTarget, len(ranking))], object.Size)
+		}
+		needsEveryRank := !a.isRelayed || len(a.states[index].offered) > 0
+		for rank, serverIndex := range ranking {
+			if isNeeded := (rank < holderTarget && needsEveryRank) || !a.hasEnoughCandidates(index); isNeeded && !slices.Contains(a.states[index].offered, serverIndex) {
+				a.assign(index, serverIndex)
+			}
+		}
+	}
+}
+
+// sortByFinishTime puts the servers last that are unverified, or have recently failed.
+func (a assignment) sortByFinishTime(servers []placement.ServerIndex, byteCount int64) {
+	getCost := func(server placement.ServerIndex) float64 {
+		const penalty = 1e9
+		cost := a.predictFinishTime(server, byteCount).Seconds()
+		if !a.isVerified[server] {
+			cost += penalty
+		}
+		if a.loads[server].hasFailed {
+			cost += penalty
+		}
+		return cost
+	}
+	slices.SortStableFunc(servers, func(left, right placement.ServerIndex) int { return cmp.Compare(getCost(left), getCost(right)) })
 }
 
 // assignExtension uses the verified servers that the window gains while few ranked ones are verified.
@@ -145,8 +214,8 @@ func (a assignment) assignExtension(index int) {
 	if a.hasEnoughCandidates(index) {
 		return
 	}
-	for _, serverIndex := range a.table.FindWindow(a.getShard(index), &a.Policy, a.isVerified)[a.states[index].nextRank:] {
-		if a.isVerified[serverIndex] && !a.hasEnoughCandidates(index) {
+	for _, serverIndex := range a.table.FindWindow(a.getShard(index), &a.Policy, a.isVerified) {
+		if a.isVerified[serverIndex] && !slices.Contains(a.states[index].offered, serverIndex) && !a.hasEnoughCandidates(index) {
 			a.assign(index, serverIndex)
 		}
 	}
@@ -157,7 +226,7 @@ func (a assignment) assignExtension(index int) {
 func (a assignment) isWindowFull(index int) bool {
 	return !slices.ContainsFunc(a.table.FindWindow(a.getShard(index), &a.Policy, a.isVerified), func(serverIndex placement.ServerIndex) bool {
 		server := a.Members.Servers[serverIndex]
-		return !slices.Contains(a.states[index].candidates, server.OperatorIndex) && !errors.Is(a.failures[server.Key], errNoSpace)
+		return !slices.Contains(a.candidates[index], server.OperatorIndex) && !errors.Is(a.failures[server.Key], errNoSpace)
 	})
 }
 
@@ -166,8 +235,8 @@ func (a assignment) isWindowFull(index int) bool {
 func (a assignment) assignSubstitutes(index int) {
 	shard := a.getShard(index)
 	ranking := a.table.RankAll(shard)
-	for _, serverIndex := range ranking[a.states[index].nextRank:] {
-		if !a.hasEnoughCandidates(index) {
+	for _, serverIndex := range ranking {
+		if !a.hasEnoughCandidates(index) && !slices.Contains(a.states[index].offered, serverIndex) {
 			a.assign(index, serverIndex)
 		}
 	}

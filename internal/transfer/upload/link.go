@@ -35,6 +35,8 @@ const (
 // Link shares the publisher's uplink between the requests of all batches, and tells a full uplink
 // from a stalled server. The zero value is usable, and it is safe for concurrent use.
 type Link struct {
+	loads loadTable
+
 	mutex sync.Mutex
 	// flows are the admitted requests, and queue those that wait, both oldest first.
 	flows, queue []*Flow

@@ -31,6 +31,8 @@ type bufferedMesh struct {
 	bufferBytes int
 	// getLimiter returns the limit on the bytes that a server reads.
 	getLimiter func(serverIndex int) *rate.Limiter
+	// isUplinkLimited means that the limits are the publisher's, and not the holders'.
+	isUplinkLimited bool
 	// readCounts holds an *atomic.Int64 for each upload ID.
 	readCounts     sync.Map
 	totalReadBytes atomic.Int64
@@ -40,6 +42,10 @@ func (m *bufferedMesh) RoundTrip(request *http.Request) (*http.Response, error) 
 	defer func() { _ = request.Body.Close() }()
 	serverIndex, _ := strconv.Atoi(request.URL.Host)
 	limiter, readCount := m.getLimiter(serverIndex), new(atomic.Int64)
+	isFromPeer := request.URL.Query().Has(peerParameter)
+	if isFromPeer && m.isUplinkLimited {
+		limiter = rate.NewLimiter(rate.Inf, 0)
+	}
 	m.readCounts.Store(request.URL.Query().Get(protocol.UploadIDParameter), readCount)
 	header, err := protocol.ReadUploadHeader(request.Body)
 	if err != nil {
@@ -54,7 +60,9 @@ func (m *bufferedMesh) RoundTrip(request *http.Request) (*http.Response, error) 
 			return nil, cmp.Or(context.Cause(request.Context()), err)
 		}
 		readCount.Add(packetBytes)
-		m.totalReadBytes.Add(packetBytes)
+		if !isFromPeer {
+			m.totalReadBytes.Add(packetBytes)
+		}
 	}
 	offer, err := header.Verify(m.archive.ID)
 	var result protocol.UploadResult
@@ -73,7 +81,7 @@ func (m *bufferedMesh) RoundTrip(request *http.Request) (*http.Response, error) 
 
 func (m *bufferedMesh) newBatch(itemCount int, size int64) Batch {
 	batch := (&linkMesh{archive: m.archive, getEpoch: func() uint64 { return 0 }}).newBatch(itemCount, size)
-	batch.HTTPClient = &http.Client{Transport: m}
+	batch = addRelays(batch, m)
 	batch.FetchProgress = func(_ context.Context, _ *http.Client, _ download.Mirror, id string) (int64, error) {
 		if readCount, isKnown := m.readCounts.Load(id); isKnown {
 			return readCount.(*atomic.Int64).Load(), nil
@@ -101,13 +109,13 @@ func TestSlowUplinkSendsNoByteTwice(t *testing.T) {
 	for _, reportsProgress := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			uplink := rate.NewLimiter(125_000, packetBytes)
-			mesh := &bufferedMesh{archive: largeArchive, bufferBytes: 96 << 10, getLimiter: func(int) *rate.Limiter { return uplink }}
+			mesh := &bufferedMesh{archive: largeArchive, bufferBytes: 96 << 10, isUplinkLimited: true, getLimiter: func(int) *rate.Limiter { return uplink }}
 			batch := mesh.newBatch(itemCount, size)
 			if !reportsProgress {
 				batch.FetchProgress = nil
 			}
 			err := batch.Run(t.Context(), acceptReceipts)
-			if actual, limit := mesh.totalReadBytes.Load(), int64(7.2*itemCount*size); err != nil || actual > limit {
+			if actual, limit := mesh.totalReadBytes.Load(), int64(1.25*itemCount*size); err != nil || actual > limit {
 				t.Errorf("reportsProgress=%t: Run = %v after byteCount=%d, expected at most %d", reportsProgress, err, actual, limit)
 			}
 		})
@@ -118,7 +126,7 @@ func TestPriorityFlowGetsASlowUplink(t *testing.T) {
 	const changeBytes, bytesPerSecond = 2 << 20, 125_000
 	synctest.Test(t, func(t *testing.T) {
 		uplink := rate.NewLimiter(bytesPerSecond, packetBytes)
-		mesh := &bufferedMesh{archive: archive, bufferBytes: 96 << 10, getLimiter: func(int) *rate.Limiter { return uplink }}
+		mesh := &bufferedMesh{archive: archive, bufferBytes: 96 << 10, isUplinkLimited: true, getLimiter: func(int) *rate.Limiter { return uplink }}
 		batch := mesh.newBatch(1, 4<<20)
 		batch.Link = &Link{}
 		uploaded := make(chan error)

@@ -80,7 +80,7 @@ func (m *linkMesh) newBatch(itemCount int, size int64) Batch {
 	batch := Batch{
 		ArchiveID: m.archive.ID, Key: m.archive.PublisherKey, Policy: genesis.Policy, Members: genesis.Members,
 		LastValidEpoch: refresh(context.Background()), RefreshLastValidEpoch: refresh,
-		Mirrors: map[signing.PublicKey]download.Mirror{}, HTTPClient: &http.Client{Transport: m},
+		Mirrors:  map[signing.PublicKey]download.Mirror{},
 		ReadSpan: func(context.Context, download.Mirror, content.Object, content.Span) error { return nil },
 	}
 	for index, key := range m.archive.ServerKeys {
@@ -91,7 +91,7 @@ func (m *linkMesh) newBatch(itemCount int, size int64) Batch {
 		object.Size = size
 		batch.Items = append(batch.Items, Item{Name: "file", Object: object, Open: func() (io.ReadCloser, error) { return io.NopCloser(io.LimitReader(endlessReader{}, size)), nil }})
 	}
-	return batch
+	return addRelays(batch, m)
 }
 
 func TestSlowUploadEndsWithValidReceiptsWhileEpochsPassQuickly(t *testing.T) {

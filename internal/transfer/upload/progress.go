@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +14,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// pollInterval is the time without a write after which a holder is asked how much it has read.
-const pollInterval = time.Second
+const (
+	// pollInterval is the time without a write after which a holder is asked how much it has read.
+	pollInterval = time.Second
+	// A relayed batch has no spare transfers, so one is stalled after silenceTimeout without progress or an answer.
+	silenceTimeout = 2500 * time.Millisecond
+)
 
 func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, reportStall func(), cancel context.CancelCauseFunc) {
 	ticker := time.NewTicker(stallTimeout / 4)
@@ -31,24 +36,29 @@ func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, re
 			progressTime, waitedDuration = time.Now(), waited
 			continue
 		}
-		if t.batch.pace.isLagging(t.sentByteCount.Load(), time.Since(startTime)-waitedDuration) {
+		if byteCount := t.sentByteCount.Load() + t.readByteCount.Load(); byteCount >= progressByteCount+progressQuantum {
+			progressTime, progressByteCount = time.Now(), byteCount
+		}
+		idleTime, silentTime := t.batch.Link.MeasureIdleTime(progressTime), t.batch.Link.MeasureIdleTime(getLatest(progressTime, *cmp.Or(t.aliveTime.Load(), &startTime)))
+		if t.batch.isRelayed && t.batch.FetchProgress != nil && silentTime > silenceTimeout && !t.isSilent.Swap(true) {
+			t.batch.Link.loads.recordOutcome(t.mirror.ID, true)
 			reportStall()
 		}
-		switch idleTime, byteCount := t.batch.Link.MeasureIdleTime(progressTime), t.sentByteCount.Load()+t.readByteCount.Load(); {
-		case byteCount >= progressByteCount+progressQuantum:
-			progressTime, progressByteCount = time.Now(), byteCount
-		case idleTime > failureTimeout+2*diskTime:
-			cancel(fmt.Errorf("no progress for %v", time.Since(progressTime).Round(time.Second)))
-		case idleTime > t.batch.pace.computeStallTimeout(stallTimeout+diskTime):
+		if t.sources != nil { // awaitJob judges the rest.
+			idleTime, diskTime = silentTime, 0
+		} else if idleTime > t.batch.pace.computeStallTimeout(stallTimeout+diskTime) || t.batch.pace.isLagging(t.sentByteCount.Load(), time.Since(startTime)-waitedDuration) {
 			reportStall()
+		}
+		if idleTime > failureTimeout+2*diskTime {
+			cancel(fmt.Errorf("no progress for %v", idleTime.Round(time.Second)))
 		}
 	}
 }
 
 // pollHolder asks the holder how much of the request with id it has read, whenever no write shows
-// progress. Socket buffers and proxies take megabytes at once. It ends if the holder cannot say.
+// progress. Socket buffers and proxies take megabytes at once.
 func (t *transfer) pollHolder(ctx context.Context, flow *Flow, id string) {
-	for readBytes := int64(0); readBytes < flow.size; {
+	for readBytes := int64(0); readBytes < flow.size || t.batch.isRelayed; {
 		sentByteCount := t.sentByteCount.Load()
 		if wakeup.Sleep(ctx, pollInterval) != nil {
 			return
@@ -57,8 +67,8 @@ func (t *transfer) pollHolder(ctx context.Context, flow *Flow, id string) {
 			continue
 		}
 		byteCount, err := t.batch.FetchProgress(ctx, t.batch.HTTPClient, t.mirror, id)
-		if _, isRefusal := errors.AsType[*download.StatusError](err); isRefusal {
-			return
+		if _, isRefusal := errors.AsType[*download.StatusError](err); isRefusal || err == nil {
+			t.aliveTime.Store(new(time.Now()))
 		}
 		addedBytes := flow.recordRead(byteCount)
 		readBytes += addedBytes

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
 const (
@@ -14,6 +15,23 @@ const (
 	// maxRenewalCount bounds the renewals of one upload's receipts.
 	maxRenewalCount = 3
 )
+
+func (c *collector) recordReceipt(next event) {
+	t := next.transfer
+	operator := c.findOperator(t.mirror.ID)
+	for _, index := range t.itemIndexes {
+		if state := &c.states[index]; !slices.Contains(state.signers, operator) {
+			state.signers, state.signerServers = append(state.signers, operator), append(state.signerServers, t.server)
+		}
+	}
+	c.receipts = append(c.receipts, next.receipt)
+	clear(c.starvationCounts) // There is a new source.
+	c.Link.loads.recordOutcome(t.mirror.ID, false)
+	if t.sources == nil {
+		c.pushedBytes += t.sentByteCount.Load()
+		c.pace.recordReceipt(t.sentByteCount.Load(), next.duration)
+	}
+}
 
 // renewExpiringReceipts discards each receipt that has less than half of its epochs left, and asks
 // its signer for a new one, which takes no upload. It reports whether there was such a receipt.
@@ -32,7 +50,10 @@ func (c *collector) renewExpiringReceipts(ctx context.Context) bool {
 		for _, index := range receipt.OperationIndexes {
 			c.states[index].signers = removeOperator(c.states[index].signers, c.findOperator(receipt.Server))
 		}
-		c.startTransfer(ctx, &transfer{batch: c, mirror: c.Mirrors[receipt.Server], itemIndexes: receipt.OperationIndexes, renewalEpoch: lastValidEpoch})
+		server, _ := c.Members.FindServer(receipt.Server) // Every transfer goes to a member.
+		c.startTransfer(ctx, &transfer{
+			batch: c, server: placement.ServerIndex(server), mirror: c.Mirrors[receipt.Server], itemIndexes: receipt.OperationIndexes, renewalEpoch: lastValidEpoch,
+		})
 	}
 	return len(c.receipts) < len(receipts)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/url"
-	"slices"
 	"time"
 )
 
@@ -37,17 +36,14 @@ func (c *collector) retryInterrupted(ctx context.Context) {
 	if !isDelayed {
 		return
 	}
+	a := c.newAssignment()
 	for _, failed := range c.interrupted {
-		operator := c.findOperator(failed.mirror.ID)
-		retry := &transfer{batch: c, mirror: failed.mirror, isRetry: true}
 		for _, index := range failed.itemIndexes {
-			if state := &c.states[index]; !c.rule.IsMetBy(state.signers) && !slices.Contains(state.candidates, operator) {
-				retry.itemIndexes, state.candidates = append(retry.itemIndexes, index), append(state.candidates, operator)
+			if !c.rule.IsMetBy(c.states[index].signers) {
+				a.addHolder(int(index), failed.server)
 			}
-		}
-		if len(retry.itemIndexes) > 0 {
-			c.startTransfer(ctx, retry)
 		}
 	}
 	c.interrupted = nil
+	a.routeItems(ctx, true)
 }

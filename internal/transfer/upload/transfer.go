@@ -18,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -51,21 +52,30 @@ var errNoSpace = errors.New("no space")
 // transfer sends some items of a batch to one holder.
 type transfer struct {
 	batch       *collector
+	server      placement.ServerIndex
 	mirror      download.Mirror
 	itemIndexes []uint32
+	// sources is that field of the offer. A transfer without any is a push: the publisher sends the bytes.
+	sources [][]uint32
+	// predictedDuration is that of the round trips of every hop, and of all the holder's transfers on its link, if that is certified.
+	predictedDuration time.Duration
 	// renewalEpoch, if not 0, is the last valid epoch of a new receipt for items that the holder has signed for.
 	renewalEpoch uint64
 	// mode, if not empty, is the query parameter of an offer that sends no bytes.
 	mode string
+	// id names the last request.
+	id string
 	// isRetry is set for the repetition of an interrupted transfer.
 	isRetry bool
-	// isStalled and queuedAt belong to the collector's goroutine.
+	// isStalled belongs to the collector's goroutine.
 	isStalled bool
 	queuedAt  time.Time
 	// readByteCount is the part of sentByteCount that the holder has reported as read.
 	sentByteCount, readByteCount atomic.Int64
-	hasResponse                  atomic.Bool
-	// isQueued is set while the transfer waits for admission to the link. waitedDuration sums such waits and its pauses.
+	hasResponse, isSilent        atomic.Bool
+	// aliveTime is that of the holder's last answer, or nil.
+	aliveTime atomic.Pointer[time.Time]
+	// isQueued is set while the transfer waits for admission to the link, or for the pushes. waitedDuration sums such waits and its pauses.
 	isQueued       atomic.Bool
 	waitedDuration atomic.Int64
 }
@@ -83,7 +93,7 @@ func (t *transfer) estimateDiskTime() time.Duration {
 }
 
 func (t *transfer) newOffer(lastValidEpoch uint64) protocol.UploadOffer {
-	offer := protocol.UploadOffer{Server: t.mirror.ID, LastValidEpoch: lastValidEpoch, AllowsPurged: t.batch.AllowsPurged}
+	offer := protocol.UploadOffer{Server: t.mirror.ID, LastValidEpoch: lastValidEpoch, AllowsPurged: t.batch.AllowsPurged, Sources: t.sources}
 	offer.Condition = t.batch.Items[t.itemIndexes[0]].Condition
 	for _, index := range t.itemIndexes {
 		offer.Objects = append(offer.Objects, t.batch.Items[index].Object)
@@ -97,33 +107,59 @@ func (t *transfer) run(ctx context.Context, reportStall func()) (changeset.Attac
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel(nil)
-	tasks.Go(func() { t.watchProgress(ctx, t.estimateDiskTime(), sync.OnceFunc(reportStall), cancel) })
+	reportStall = sync.OnceFunc(reportStall)
+	tasks.Go(func() { t.watchProgress(ctx, t.estimateDiskTime(), reportStall, cancel) })
 	if t.batch.PrepareRead != nil {
 		tasks.Go(func() { t.batch.PrepareRead(ctx, t.mirror) })
 	}
 
-	receipt, err := t.sendOffer(ctx, t.newOffer(cmp.Or(t.renewalEpoch, t.batch.LastValidEpoch)))
+	receipt, err := t.sendOffer(ctx, t.newOffer(cmp.Or(t.renewalEpoch, t.batch.LastValidEpoch)), reportStall)
 	if errors.Is(err, errOutdatedOffer) && t.batch.RefreshLastValidEpoch != nil {
-		return t.sendOffer(ctx, t.newOffer(t.batch.RefreshLastValidEpoch(ctx)))
+		return t.sendOffer(ctx, t.newOffer(t.batch.RefreshLastValidEpoch(ctx)), reportStall)
 	}
 	return receipt, err
 }
 
-// sendOffer sends offer and the bytes that the holder lacks, and returns its checked receipt.
-func (t *transfer) sendOffer(ctx context.Context, offer protocol.UploadOffer) (changeset.AttachedReceipt, error) {
-	header := protocol.UploadHeader{Offer: signing.Sign(t.batch.Key, t.batch.ArchiveID, offer)}
+// pushItems sends the offer in header, and the bytes that the holder lacks.
+func (t *transfer) pushItems(ctx context.Context, header protocol.UploadHeader) (protocol.UploadResult, error) {
 	if t.renewalEpoch == 0 && t.measureItems() <= maxInlineSize {
-		for position := range offer.Objects {
+		for position := range t.itemIndexes {
 			header.Included = append(header.Included, uint32(position))
 		}
 	}
 	result, err := t.post(ctx, header)
-	if err == nil && result.Receipt == nil && len(result.Purged) == 0 {
-		header.Included, header.Offsets = result.Missing, result.Offsets
-		_, err = header.Verify(t.batch.ArchiveID)
-		if err == nil {
-			result, err = t.post(ctx, header)
+	if err != nil || result.Receipt != nil || len(result.Purged) > 0 {
+		return result, err
+	}
+	header.Included, header.Offsets = result.Missing, result.Offsets
+	if _, err := header.Verify(t.batch.ArchiveID); err != nil {
+		return result, err
+	}
+	return t.post(ctx, header)
+}
+
+// relayItems sends the offer in header, and waits until the holder has fetched the bytes.
+func (t *transfer) relayItems(ctx context.Context, header protocol.UploadHeader, reportStall func()) (protocol.UploadResult, error) {
+	result, err := t.post(ctx, header)
+	if err == nil && result.ReceivedBytes != nil {
+		if result, err = t.awaitJob(ctx, t.id, reportStall); err != nil && ctx.Err() != nil {
+			t.cancelJob(ctx, t.id)
 		}
+	}
+	if (err == nil && result.Receipt == nil && len(result.Purged) == 0) || errors.Is(err, ErrRejected) {
+		return result, errStarved
+	}
+	return result, err
+}
+
+// sendOffer returns the holder's checked receipt for offer.
+func (t *transfer) sendOffer(ctx context.Context, offer protocol.UploadOffer, reportStall func()) (_ changeset.AttachedReceipt, err error) {
+	header := protocol.UploadHeader{Offer: signing.Sign(t.batch.Key, t.batch.ArchiveID, offer)}
+	var result protocol.UploadResult
+	if t.sources == nil {
+		result, err = t.pushItems(ctx, header)
+	} else {
+		result, err = t.relayItems(ctx, header, reportStall)
 	}
 	switch {
 	case err != nil:
@@ -169,7 +205,8 @@ func (t *transfer) post(ctx context.Context, header protocol.UploadHeader) (resu
 	}
 	defer func() { flow.Finish(err == nil) }()
 	id := cryptorand.Text()
-	if t.batch.FetchProgress != nil && size > progressQuantum {
+	t.id = id
+	if t.batch.FetchProgress != nil && (size > progressQuantum || t.batch.isRelayed) {
 		pollContext, cancel := context.WithCancel(ctx)
 		var poller sync.WaitGroup
 		defer poller.Wait()
@@ -193,17 +230,22 @@ func (t *transfer) sendRequest(ctx context.Context, header protocol.UploadHeader
 		return protocol.UploadResult{}, err
 	}
 	request.ContentLength = flow.size
-	// An upload is idempotent, so net/http may repeat it when a reused connection was closed.
-	request.Header["Idempotency-Key"] = nil
 	request.GetBody = func() (io.ReadCloser, error) {
 		return t.newBodyReader(ctx, header, flow), nil
 	}
+	return t.exchange(request)
+}
+
+func (t *transfer) exchange(request *http.Request) (protocol.UploadResult, error) {
+	// An upload is idempotent, so net/http may repeat it when a reused connection was closed.
+	request.Header["Idempotency-Key"] = nil
 	response, err := t.batch.HTTPClient.Do(request)
 	if err != nil {
 		return protocol.UploadResult{}, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	t.hasResponse.Store(true)
+	t.aliveTime.Store(new(time.Now()))
 	data, err := io.ReadAll(io.LimitReader(response.Body, protocol.MaxUploadResultSize))
 	if err != nil {
 		return protocol.UploadResult{}, err

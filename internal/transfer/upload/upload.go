@@ -1,4 +1,5 @@
-// Package upload sends a batch of objects to their holders and collects storage receipts.
+// Package upload sends a batch of objects to their holders and collects storage receipts. It sends each
+// byte to one holder, and tells the others of a quorum where to fetch it.
 //
 // Invariants: a receipt counts only if its signature verifies and its signer then returns a
 // randomly chosen part of the batch; each object's receipts are from distinct operators; and an
@@ -14,19 +15,21 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
-	// maxTransferCount bounds the concurrent transfers of one batch, and so its open files.
+	// maxTransferCount bounds the concurrent pushes of one batch, and so its open files.
 	maxTransferCount = 128
 	// minStragglerTimeout is the least time that the remaining holders get after the quorum.
 	minStragglerTimeout = 100 * time.Millisecond
@@ -43,7 +46,7 @@ var ErrTooFewReceipts = errors.New("too few storage receipts")
 // ErrRejected is wrapped too if a holder found the upload invalid, as it does for bytes that differ from their hash.
 var ErrRejected = errors.New("upload rejected")
 
-// Item is one object of a batch. Open is called once for each holder, concurrently.
+// Item is one object of a batch. Open is called for each holder to which the publisher sends it, concurrently.
 type Item struct {
 	Name   string
 	Object content.Object
@@ -68,6 +71,8 @@ type Batch struct {
 	CheckPurged func(context.Context, Item) error
 	// Mirrors holds the address and the audit state of each server that may receive objects.
 	Mirrors map[signing.PublicKey]download.Mirror
+	// Distances are the publisher's round trips to the regions that it has measured.
+	Distances []protocol.Distance
 	// Items are in the order of the publication's operations.
 	Items      []Item
 	HTTPClient *http.Client
@@ -85,11 +90,14 @@ type Batch struct {
 	FailsOnStall bool
 }
 
-// itemState tracks an item's holders by operator index. Ranks below nextRank have been tried.
+// itemState tracks an item's holders.
 type itemState struct {
-	nextRank int
-	// signers have sent a receipt; candidates are those and the ones with an active transfer.
-	signers, candidates []int
+	// signers are the operators that have sent a receipt, and signerServers every server that has.
+	signers       []int
+	signerServers []placement.ServerIndex
+	// offered are the servers that have been assigned the item, and transfers those that have not ended.
+	offered   []placement.ServerIndex
+	transfers []*transfer
 }
 
 func removeOperator(operators []int, operator int) []int {
@@ -118,7 +126,16 @@ type collector struct {
 	receipts       []changeset.AttachedReceipt
 	running        map[*transfer]bool
 	failures       map[signing.PublicKey]error
-	stalledServers []int
+	stalledServers []placement.ServerIndex
+	isRelayed      bool
+	startTime      time.Time
+	// starved holds the transfers that have ended with errStarved since the last assignment.
+	starved          []*transfer
+	starvationCounts map[placement.ServerIndex]int
+	// pushCount counts the progressing transfers without sources, and pushedBytes the bytes of the ended ones.
+	pushCount   int
+	pushedBytes int64
+	pushPhase   atomic.Pointer[pushPhase]
 	// interrupted holds the failed transfers that may succeed if they are repeated.
 	interrupted []*transfer
 	// runningCount counts the transfers that have not ended, and progressingCount those that have not stalled either.
@@ -136,6 +153,7 @@ func (b Batch) newCollector() *collector {
 	return &collector{
 		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
 		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
+		isRelayed: b.isWorthRelaying(), startTime: time.Now(), starvationCounts: map[placement.ServerIndex]int{},
 		running: map[*transfer]bool{}, events: make(chan event), slots: make(chan struct{}, maxTransferCount),
 	}
 }
@@ -158,15 +176,13 @@ func (b Batch) Restore(ctx context.Context) error {
 	return b.Run(ctx, func([]changeset.AttachedReceipt) error { return nil })
 }
 
-// Run uploads the batch to every ranked holder. As soon as each object has enough receipts it
-// calls certify, while the remaining holders finish. Those that are neither stalled nor silent get
-// as much time again as the quorum took, and repair completes the other copies. Run returns the error of certify.
+// Run calls certify as soon as each object has enough receipts, and returns its error. The other ranked holders of a relayed
+// batch fetch it once it is certified. Those of a small one get as much time again as the quorum took, unless they are stalled or silent.
 func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt) error) error {
 	c := b.newCollector()
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.transfers.Wait()
 	defer cancel()
-	startTime := time.Now()
 	awaitedCount := &c.runningCount
 	if b.FailsOnStall {
 		awaitedCount = &c.progressingCount
@@ -175,14 +191,18 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 		return err
 	}
 	for range maxRenewalCount {
-		if time.Since(startTime) < minRenewalAge || !c.renewExpiringReceipts(ctx) {
+		if time.Since(c.startTime) < minRenewalAge || !c.renewExpiringReceipts(ctx) {
 			break
 		}
 		if err := c.collectQuorum(ctx, &c.runningCount); err != nil {
 			return err
 		}
 	}
-	stragglerTimer := time.NewTimer(max(minStragglerTimeout, time.Since(startTime)))
+	if c.isRelayed {
+		cancel()
+		return certify(c.selectReceipts())
+	}
+	stragglerTimer := time.NewTimer(max(minStragglerTimeout, time.Since(c.startTime)))
 	defer stragglerTimer.Stop()
 	certified := make(chan error, 1)
 	go func(receipts []changeset.AttachedReceipt) { certified <- certify(receipts) }(c.selectReceipts())
@@ -238,7 +258,7 @@ func (c *collector) collectQuorum(ctx context.Context, awaitedCount *int) error 
 			}
 			c.record(next)
 			if (next.isStalled || next.err != nil) && reassignment == nil {
-				reassignment = time.After(backoff.ComputeDelay(firstReassignmentDelay, maxReassignmentDelay, reassignmentCount))
+				reassignment = time.After(backoff.ComputeDelay(firstReassignmentDelay, maxReassignmentDelay, reassignmentCount/2))
 				reassignmentCount++
 			}
 		case <-reassignment:
@@ -258,7 +278,19 @@ func (c *collector) startTransfer(ctx context.Context, t *transfer) {
 	c.progressingCount++
 	c.running[t] = true
 	t.queuedAt = time.Now()
-	c.transfers.Go(func() { c.runTransfer(ctx, t) })
+	for _, index := range t.itemIndexes {
+		c.states[index].transfers = append(c.states[index].transfers, t)
+	}
+	if t.sources == nil {
+		c.pushCount++
+	}
+	c.updatePushPhase()
+	byteCount := t.measureItems()
+	c.Link.loads.addBytes(t.mirror.ID, byteCount)
+	c.transfers.Go(func() {
+		defer c.Link.loads.addBytes(t.mirror.ID, -byteCount)
+		c.runTransfer(ctx, t)
+	})
 }
 
 func (c *collector) runTransfer(ctx context.Context, t *transfer) {
@@ -268,13 +300,16 @@ func (c *collector) runTransfer(ctx context.Context, t *transfer) {
 		case <-ctx.Done():
 		}
 	}
-	select {
-	case c.slots <- struct{}{}:
-	case <-ctx.Done():
-		return
+	releaseSlot := func() {}
+	if t.sources == nil {
+		select {
+		case c.slots <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		// A stalled transfer gives up its slot, so that paused servers cannot block the others.
+		releaseSlot = sync.OnceFunc(func() { <-c.slots })
 	}
-	// A stalled transfer gives up its slot, so that paused servers cannot block the others.
-	releaseSlot := sync.OnceFunc(func() { <-c.slots })
 	startTime := time.Now()
 	receipt, err := t.run(ctx, func() {
 		releaseSlot()
@@ -285,37 +320,35 @@ func (c *collector) runTransfer(ctx context.Context, t *transfer) {
 }
 
 func (c *collector) record(next event) {
-	t, hasReceipt := next.transfer, !next.isStalled && next.err == nil
-	operator := c.findOperator(t.mirror.ID)
-	for _, index := range t.itemIndexes {
-		state := &c.states[index]
-		if slices.Contains(state.signers, operator) {
-			continue
-		}
-		state.candidates = removeOperator(state.candidates, operator)
-		if hasReceipt {
-			state.signers, state.candidates = append(state.signers, operator), append(state.candidates, operator)
-		}
-	}
+	t := next.transfer
+	defer c.updatePushPhase()
 	if !t.isStalled {
 		c.progressingCount--
+		if t.sources == nil {
+			c.pushCount--
+		}
 		if isInterruption(next.err) {
 			c.interrupted = append(c.interrupted, t)
 		}
 	}
-	t.isStalled = next.isStalled
-	if t.isStalled {
-		serverIndex, _ := c.Members.FindServer(t.mirror.ID)
-		c.stalledServers = append(c.stalledServers, serverIndex)
+	if t.isStalled = next.isStalled; t.isStalled {
+		c.stalledServers = append(c.stalledServers, t.server)
 		return
 	}
 	c.runningCount--
 	delete(c.running, t)
-	if hasReceipt {
-		c.receipts = append(c.receipts, next.receipt)
-		c.pace.recordReceipt(t.sentByteCount.Load(), next.duration)
-	} else {
+	for _, index := range t.itemIndexes {
+		c.states[index].transfers = slices.DeleteFunc(c.states[index].transfers, func(other *transfer) bool { return other == t })
+	}
+	switch {
+	case next.err == nil:
+		c.recordReceipt(next)
+	case errors.Is(next.err, errStarved):
+		c.starved = append(c.starved, t)
+		c.starvationCounts[t.server]++
+	default:
 		c.failures[t.mirror.ID] = fmt.Errorf("mirror %s: %w", t.mirror.URL, next.err)
+		c.Link.loads.recordOutcome(t.mirror.ID, true)
 	}
 }
 

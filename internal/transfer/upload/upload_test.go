@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -49,10 +50,12 @@ var archive = membershiptest.New(12, 12)
 
 // fakeMesh plays the holders of one object. A mirror's host name is its rank.
 type fakeMesh struct {
-	data         []byte
-	ranking      []placement.ServerIndex
-	behaviors    []behavior
-	contactCount atomic.Int32
+	data      []byte
+	ranking   []placement.ServerIndex
+	behaviors []behavior
+	// contactCount is the size of contactedRanks.
+	contactCount   atomic.Int32
+	contactedRanks sync.Map
 	// members replaces the membership of the archive if it is not nil.
 	members *membership.Membership
 	// largeArchive replaces archive if it is not nil.
@@ -87,7 +90,7 @@ func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(header.Included) == 0 {
+	if _, wasContacted := m.contactedRanks.Swap(rank, true); !wasContacted {
 		m.contactCount.Add(1)
 	}
 	key := archive.ServerKeys[m.ranking[rank]]
@@ -135,7 +138,7 @@ func (m *fakeMesh) newBatch(source []byte) Batch {
 	m.ranking = placement.New(genesis.Members, genesis.Policy.ShardBits).RankAll(content.Shard(object.ID, genesis.Policy.ShardBits))
 	batch := Batch{
 		ArchiveID: archive.ID, Key: archive.PublisherKey, Policy: genesis.Policy, Members: genesis.Members, LastValidEpoch: 9,
-		Mirrors: map[signing.PublicKey]download.Mirror{}, HTTPClient: &http.Client{Transport: m}, Substitution: m.substitution,
+		Mirrors: map[signing.PublicKey]download.Mirror{}, Substitution: m.substitution,
 		Items: []Item{{Name: "file", Object: object, Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(source)), nil }}},
 		ReadSpan: func(_ context.Context, mirror download.Mirror, _ content.Object, _ content.Span) error {
 			if m.getBehavior(mirror.Operator) == storesNothing {
@@ -148,7 +151,15 @@ func (m *fakeMesh) newBatch(source []byte) Batch {
 		key := archive.ServerKeys[index].Public()
 		batch.Mirrors[key] = download.Mirror{ID: key, Operator: rank, URL: "http://" + strconv.Itoa(rank), Verified: m.isVerified != nil && m.isVerified(rank)}
 	}
-	return batch
+	return addRelays(batch, m)
+}
+
+func newMeshOf(operatorCount int, behaviors []behavior) *fakeMesh {
+	return &fakeMesh{largeArchive: new(membershiptest.New(operatorCount, operatorCount)), behaviors: behaviors}
+}
+
+func (m *fakeMesh) findRank(serverIndex uint32) int {
+	return slices.Index(m.ranking, placement.ServerIndex(serverIndex))
 }
 
 // upload returns the ranks of the servers whose receipts were certified.
@@ -168,8 +179,8 @@ func TestOnlyCheckedReceiptsCountAndBackupsAreMinimal(t *testing.T) {
 		behaviors            []behavior
 		expectedContactCount int32
 	}{
-		"all honest":   {nil, 7},
-		"all slow":     {slices.Repeat([]behavior{slow}, 12), 7},
+		"all honest":   {nil, 4},
+		"all slow":     {slices.Repeat([]behavior{slow}, 12), 4},
 		"three paused": {[]behavior{paused, paused, paused}, 7},
 		"all paused":   {slices.Repeat([]behavior{paused}, 7), 11},
 		"five faulty":  {[]behavior{offline, paused, wrongSignature, storesNothing, storesNothing}, 9},

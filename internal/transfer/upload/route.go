@@ -1,0 +1,198 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+)
+
+const (
+	// A batch is relayed if it exceeds minRelayedBytes plus offerBytesPerItem for each item. A smaller
+	// one goes to each holder with its offer, which saves round trips and costs about as much as the offers.
+	minRelayedBytes   = 64 << 10
+	offerBytesPerItem = 256
+	// assumedLinkMbit stands in for a link rate that is not certified.
+	assumedLinkMbit = 100
+	// A transfer is predicted to spend setupRoundTripCount round trips on its requests and on slow start.
+	setupRoundTripCount = 4
+	// connectionWindowBytes is what one connection carries in a round trip.
+	connectionWindowBytes = 3 << 20
+)
+
+func (b Batch) isWorthRelaying() bool {
+	savedBytes := int64(0)
+	for _, item := range b.Items {
+		savedBytes += item.Object.Size - offerBytesPerItem
+	}
+	return savedBytes > minRelayedBytes
+}
+
+// router decides which holders are the first to receive an item, and from where. It has one round of an [assignment].
+type router struct {
+	*collector
+	// loads is by server index, and includes this round.
+	loads []serverLoad
+	// linkMbits is by server index. The rate of a server that has stalled in this batch is divided by lagFactor.
+	linkMbits []int
+	// pushes and relays are the new transfers.
+	pushes, relays map[placement.ServerIndex]*transfer
+}
+
+func (c *collector) newRouter() *router {
+	r := &router{collector: c, pushes: map[placement.ServerIndex]*transfer{}, relays: map[placement.ServerIndex]*transfer{}}
+	for _, server := range c.Members.Servers {
+		r.loads, r.linkMbits = append(r.loads, c.Link.loads.getLoad(server.Key)), append(r.linkMbits, cmp.Or(server.LinkMbit, assumedLinkMbit))
+	}
+	for _, server := range c.stalledServers {
+		r.linkMbits[server] = max(1, cmp.Or(c.Members.Servers[server].LinkMbit, assumedLinkMbit)/lagFactor)
+	}
+	return r
+}
+
+func (c *collector) getRoundTrip(server placement.ServerIndex) time.Duration {
+	return c.findRoundTrip(c.Members.Servers[server].Region)
+}
+
+// findRoundTrip takes a region that has not been measured for the farthest one.
+func (c *collector) findRoundTrip(region string) (roundTrip time.Duration) {
+	for _, distance := range c.Distances {
+		if distance.Region == region {
+			return distance.RoundTrip
+		}
+		roundTrip = max(roundTrip, distance.RoundTrip+time.Millisecond)
+	}
+	return roundTrip
+}
+
+func computeTransferTime(byteCount int64, linkMbit int) time.Duration {
+	return time.Duration(float64(byteCount) * 8 / float64(linkMbit) * float64(time.Microsecond))
+}
+
+// predictFinishTime returns when server would have received byteCount further bytes.
+func (r *router) predictFinishTime(server placement.ServerIndex, byteCount int64) time.Duration {
+	return computeTransferTime(r.loads[server].byteCount+byteCount, r.linkMbits[server]) + setupRoundTripCount*r.getRoundTrip(server)
+}
+
+// selectFeeder returns the server that the publisher reaches fastest, or the first of several.
+func (r *router) selectFeeder(servers []placement.ServerIndex) placement.ServerIndex {
+	getWindowTime := func(server placement.ServerIndex) time.Duration {
+		if r.loads[server].hasFailed {
+			return math.MaxInt64
+		}
+		return max(r.getRoundTrip(server), computeTransferTime(connectionWindowBytes, r.linkMbits[server]))
+	}
+	return slices.MinFunc(servers, func(left, right placement.ServerIndex) int {
+		return cmp.Compare(getWindowTime(left), getWindowTime(right))
+	})
+}
+
+// listServers returns the servers of an item's running transfers that are not failed, and that isSelected accepts.
+func (r *router) listServers(index int, isSelected func(*transfer) bool) (servers []placement.ServerIndex) {
+	for _, t := range r.states[index].transfers {
+		if isSelected(t) && r.failures[t.mirror.ID] == nil {
+			servers = append(servers, t.server)
+		}
+	}
+	return servers
+}
+
+// routeItem adds an item to a transfer to each of holders. In a relayed batch the publisher sends it to one
+// server at a time, its feeder: while no holder has it, or to a holder that has twice failed to fetch it.
+func (r *router) routeItem(index int, holders []placement.ServerIndex) {
+	if !r.isRelayed {
+		for _, server := range holders {
+			r.addItem(r.pushes, server, index)
+		}
+		return
+	}
+	signers := r.states[index].signerServers
+	feeders := r.listServers(index, func(t *transfer) bool { return t.sources == nil && !t.isStalled })
+	if len(feeders) == 0 {
+		eligible := slices.DeleteFunc(slices.Clone(holders), func(server placement.ServerIndex) bool {
+			return len(signers) > 0 && r.starvationCounts[server] < maxStarvationCount
+		})
+		if len(signers) == 0 {
+			// A server that fetches the item is a source of the others already, and may have a part of it.
+			if waiting := r.listWaitingServers(index); len(waiting) > 0 {
+				eligible = waiting
+			}
+		}
+		if len(eligible) > 0 {
+			feeders = []placement.ServerIndex{r.selectFeeder(eligible)}
+			holders = slices.DeleteFunc(slices.Clone(holders), func(server placement.ServerIndex) bool { return server == feeders[0] })
+			r.addItem(r.pushes, feeders[0], index)
+		}
+	}
+	r.linkHolders(index, slices.Concat(feeders, signers), holders)
+}
+
+// listWaitingServers returns the responsive servers that are fetching an item, and to which the publisher does not send it.
+func (r *router) listWaitingServers(index int) []placement.ServerIndex {
+	pushed := r.listServers(index, func(t *transfer) bool { return t.sources == nil })
+	return r.listServers(index, func(t *transfer) bool {
+		return t.sources != nil && !t.isSilent.Load() && !slices.Contains(pushed, t.server)
+	})
+}
+
+// linkHolders makes holders a chain behind origins, fast links first and then near ones. Each gets its predecessor as its first source, and
+// then the others, since any of them may become the feeder. Once the item has a receipt, each reads from an origin.
+func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex) {
+	slices.SortStableFunc(holders, func(left, right placement.ServerIndex) int {
+		return cmp.Or(r.linkMbits[right]-r.linkMbits[left], cmp.Compare(r.getRoundTrip(left), r.getRoundTrip(right)))
+	})
+	waiting := r.listWaitingServers(index)
+	for position, server := range holders {
+		var sources []uint32
+		candidates := slices.Concat(origins, holders)
+		upstream := origins
+		if len(r.states[index].signerServers) == 0 {
+			upstream = candidates[:len(origins)+position]
+		}
+		if len(upstream) > 0 {
+			candidates = slices.Insert(candidates, 0, r.selectParent(server, upstream))
+		}
+		for _, source := range append(candidates, waiting...) {
+			if source != server && len(sources) < protocol.MaxUploadSources && !slices.Contains(sources, uint32(source)) {
+				sources = append(sources, uint32(source))
+			}
+		}
+		t := r.addItem(r.relays, server, index)
+		t.sources = append(t.sources, sources)
+	}
+}
+
+// selectParent returns the predecessor in the chain.
+func (*router) selectParent(_ placement.ServerIndex, upstream []placement.ServerIndex) placement.ServerIndex {
+	return upstream[len(upstream)-1]
+}
+
+func (r *router) addItem(transfers map[placement.ServerIndex]*transfer, server placement.ServerIndex, index int) *transfer {
+	if transfers[server] == nil {
+		transfers[server] = &transfer{batch: r.collector, server: server, mirror: r.Mirrors[r.Members.Servers[server].Key]}
+	}
+	transfers[server].itemIndexes = append(transfers[server].itemIndexes, uint32(index))
+	return transfers[server]
+}
+
+// startTransfers starts the pushes first, since the others wait for them.
+func (r *router) startTransfers(ctx context.Context, isRetry bool) {
+	for _, whole := range slices.Concat(slices.Collect(maps.Values(r.pushes)), slices.Collect(maps.Values(r.relays))) {
+		for start := 0; start < len(whole.itemIndexes); start += protocol.MaxUploadObjects {
+			end := min(start+protocol.MaxUploadObjects, len(whole.itemIndexes))
+			t := &transfer{batch: r.collector, server: whole.server, mirror: whole.mirror, itemIndexes: whole.itemIndexes[start:end], isRetry: isRetry}
+			if t.predictedDuration = (protocol.MaxUploadSources + 1) * setupRoundTripCount * r.findRoundTrip(""); r.Members.Servers[t.server].LinkMbit > 0 {
+				t.predictedDuration += computeTransferTime(r.loads[t.server].byteCount, r.linkMbits[t.server])
+			}
+			if whole.sources != nil {
+				t.sources = whole.sources[start:end]
+			}
+			r.startTransfer(ctx, t)
+		}
+	}
+}
