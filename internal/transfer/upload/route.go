@@ -167,9 +167,9 @@ func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex
 	}
 }
 
-// selectParent returns the predecessor in the chain.
+// selectParent returns the first holder.
 func (*router) selectParent(_ placement.ServerIndex, upstream []placement.ServerIndex) placement.ServerIndex {
-	return upstream[len(upstream)-1]
+	return upstream[0]
 }
 
 func (r *router) addItem(transfers map[placement.ServerIndex]*transfer, server placement.ServerIndex, index int) *transfer {
