@@ -167,9 +167,22 @@ func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex
 	}
 }
 
-// selectParent returns the first holder.
-func (*router) selectParent(_ placement.ServerIndex, upstream []placement.ServerIndex) placement.ServerIndex {
-	return upstream[0]
+// selectParent returns the last of upstream that is in the region of server, or else the last of the fastest.
+func (r *router) selectParent(server placement.ServerIndex, upstream []placement.ServerIndex) placement.ServerIndex {
+	parent, region := upstream[0], r.Members.Servers[server].Region
+	computeMerit := func(candidate placement.ServerIndex) int {
+		merit := 2 * min(r.linkMbits[candidate], r.linkMbits[server])
+		if r.Members.Servers[candidate].Region == region {
+			merit++
+		}
+		return merit
+	}
+	for _, candidate := range upstream {
+		if computeMerit(candidate) >= computeMerit(parent) {
+			parent = candidate
+		}
+	}
+	return parent
 }
 
 func (r *router) addItem(transfers map[placement.ServerIndex]*transfer, server placement.ServerIndex, index int) *transfer {
