@@ -8,8 +8,8 @@ import (
 	"io/fs"
 )
 
-// ErrUnmounted is wrapped by the error for an operation while the backend's directory is missing.
-var ErrUnmounted = errors.New("data directory is missing")
+// ErrUnmounted is wrapped by the error for an operation while the backend's directory is missing, or after its [Removable] has ended.
+var ErrUnmounted = errors.New("the disk is missing or has failed")
 
 // Backend is one disk. It is safe for concurrent use. A name is a relative path with slashes, and its
 // directories are created on first use. An error that wraps [fs.ErrNotExist] shows that a file is absent only

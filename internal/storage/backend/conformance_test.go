@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
@@ -24,6 +25,12 @@ func runConformanceTest(t *testing.T, test func(t *testing.T, disk fixture)) {
 	t.Run("directory", func(t *testing.T) {
 		path := t.TempDir()
 		test(t, fixture{Backend: backend.NewDirectory(backend.OS, path), unmount: func() error { return os.RemoveAll(path) }})
+	})
+	t.Run("removable", func(t *testing.T) {
+		path := t.TempDir()
+		disk := backend.NewRemovable(backend.OS, path, []byte("marker"), time.Minute)
+		requireError(t, disk.Mark(nil, false), nil)
+		test(t, fixture{Backend: disk, unmount: func() error { return errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o755)) }}) // The mount point stays.
 	})
 	t.Run("memory", func(t *testing.T) {
 		memory := objectstoretest.NewDisk()

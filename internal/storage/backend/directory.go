@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,8 @@ import (
 type Directory struct {
 	path       string
 	fileSystem FileSystem
+	// sentinelPath exists while the disk is mounted.
+	sentinelPath string
 	// syncedDirectories has the paths of the directories whose own entries are known to be durable.
 	syncedDirectories sync.Map
 	commits           groupCommit
@@ -20,7 +23,8 @@ type Directory struct {
 
 // NewDirectory does no I/O.
 func NewDirectory(fileSystem FileSystem, path string) *Directory {
-	return &Directory{path: filepath.Clean(path), fileSystem: fileSystem}
+	path = filepath.Clean(path)
+	return &Directory{path: path, fileSystem: fileSystem, sentinelPath: path}
 }
 
 // FormatPath returns the path of the file with that name.
@@ -78,8 +82,11 @@ func (d *Directory) ReadLink(name string) (string, error) {
 // MeasureSpace implements [Backend].
 func (d *Directory) MeasureSpace() (space Space, err error) {
 	space.AvailableBytes, space.TotalBytes, err = d.fileSystem.DiskSpace(d.path)
+	if err != nil || d.sentinelPath != d.path { // An empty mount point has the space of its parent.
+		err = errors.Join(d.CheckMounted(), err)
+	}
 	if err != nil {
-		return Space{}, fmt.Errorf("measure free space of %s: %w", d.path, errors.Join(d.CheckMounted(), err))
+		return Space{}, fmt.Errorf("measure free space of %s: %w", d.path, err)
 	}
 	space.FreeInodeCount, space.TotalInodeCount = d.fileSystem.CountInodes(d.path)
 	return space, nil
@@ -87,7 +94,7 @@ func (d *Directory) MeasureSpace() (space Space, err error) {
 
 // CheckMounted implements [Backend].
 func (d *Directory) CheckMounted() error {
-	if _, err := d.fileSystem.Stat(d.path); err != nil {
+	if _, err := d.fileSystem.Stat(d.sentinelPath); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnmounted, err)
 	}
 	return nil
@@ -100,8 +107,8 @@ func (d *Directory) createIn(path string, create func(path string) error) error 
 		return err
 	}
 	directory := filepath.Dir(path)
-	if directory == d.path {
-		return fmt.Errorf("%w: %w", ErrUnmounted, err)
+	if mountErr := d.CheckMounted(); mountErr != nil || directory == d.path {
+		return cmp.Or(mountErr, err)
 	}
 	d.syncedDirectories.Delete(directory)
 	if err := d.createIn(directory, d.fileSystem.Mkdir); err != nil && !errors.Is(err, fs.ErrExist) {

@@ -103,3 +103,11 @@ func (osFileSystem) DiskSpace(path string) (availableBytes, totalBytes int64, er
 }
 
 func (osFileSystem) CountInodes(path string) (freeCount, totalCount uint64) { return countInodes(path) }
+
+// Truncate sets the size of file. It does nothing on the in-memory disk of tests.
+func Truncate(file File, size int64) error {
+	if truncater, ok := file.(interface{ Truncate(size int64) error }); ok {
+		return truncater.Truncate(size)
+	}
+	return nil
+}

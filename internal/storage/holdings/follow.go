@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -184,8 +185,15 @@ func (k *inventoryKeeper) requestShortfallScan() {
 
 // scanShards scans every shard that has one of flags.
 func (k *inventoryKeeper) scanShards(ctx context.Context, flags shardFlags) error {
+	return k.scanListedShards(ctx, k.listShards(flags), k.urgentScan.RLocker())
+}
+
+// scanListedShards passes through gate before each shard.
+func (k *inventoryKeeper) scanListedShards(ctx context.Context, shards []uint32, gate sync.Locker) error {
 	defer k.announce()
-	for index, shard := range k.listShards(flags) {
+	for index, shard := range shards {
+		gate.Lock()
+		gate.Unlock() //nolint:staticcheck // It only waits.
 		if _, _, err := k.scanShard(shard, 0); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}

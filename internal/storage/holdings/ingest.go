@@ -75,7 +75,7 @@ func (g *ingester) storeObject(writer *writer, object content.Object, open func(
 
 // mustRepairInPlace reports whether a second copy of object does not fit beside its quarantined one.
 func (g *ingester) mustRepairInPlace(object content.Object) bool {
-	return objectstore.Footprint(object.Size) > g.store.Usage().AvailableBytes && g.store.MeasureQuarantined(object) > 0
+	return objectstore.Footprint(object.Size) > g.store.Usage().GetMaxObjectBytes() && g.store.MeasureQuarantined(object) > 0
 }
 
 func (g *ingester) repairInPlace(object content.Object, source io.Reader) error {

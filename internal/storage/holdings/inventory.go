@@ -28,6 +28,8 @@ type inventoryKeeper struct {
 	// those of the header in which the missing objects were last looked up.
 	scanMutex    sync.Mutex
 	checkedRoots [2]signing.Hash
+	// urgentScan is held while the shards of a lost disk are scanned. Other scans of many shards wait for it.
+	urgentScan sync.RWMutex
 
 	// mutex guards the fields below and is never held during I/O, so a stalled disk does not block [Service.Inventory].
 	mutex  sync.Mutex

@@ -12,7 +12,7 @@ func (g *ingester) restoreParts() {
 	for _, part := range g.store.TakeParts() {
 		if time.Since(part.ReceivedAt) > g.getOrphanRetention() {
 			_ = part.File.Close() // Read-only.
-			g.store.DeletePart(part)
+			part.Delete()
 			continue
 		}
 		incoming, output := g.newIncomingObject(part.LastValidEpoch)

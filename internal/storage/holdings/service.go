@@ -60,8 +60,10 @@ type Config struct {
 	// HasAbandonedLedger, if set, reports whether a lost history awaits its merge. It may have published
 	// a retired object again, so none is deleted for its retention meanwhile.
 	HasAbandonedLedger func() bool
-	// QuotaBytes bounds the space of objects and temporary files; 0 is the disk, less a reserve.
+	// QuotaBytes bounds the space of objects and temporary files in DataDirectory; 0 is its disk, less a reserve.
 	QuotaBytes int64
+	// Disks is the first layout of [Service.Disks].
+	Disks objectstore.DiskLayout
 	// AdoptDirectories are existing trees whose files are served in place and never modified.
 	AdoptDirectories []string
 	// ScrubBytesPerSecond is the read rate of the background scrub; 0 is 4 MiB/s.
@@ -93,6 +95,7 @@ type Service struct {
 	*adopter
 	*linkCopier
 	*recoverer
+	*diskWatcher
 }
 
 // New opens the storage in config.DataDirectory. It reads one state file and lists no
@@ -105,7 +108,7 @@ func New(config Config) (*Service, error) {
 	config.ScrubBytesPerSecond = cmp.Or(config.ScrubBytesPerSecond, defaultScrubBytesPerSecond)
 	s := &Service{suspended: &suspendedObjects{}}
 	store, err := objectstore.Open(config.DataDirectory, objectstore.Options{
-		QuotaBytes: config.QuotaBytes, FileSystem: config.FileSystem,
+		QuotaBytes: config.QuotaBytes, FileSystem: config.FileSystem, Disks: newDiskOptions(config),
 		Evict: func(requiredBytes int64) { s.reclaimSpace(requiredBytes) },
 	})
 	if err != nil {
@@ -170,7 +173,11 @@ func (s *Service) buildParts(shared *environment) {
 	}
 	s.recoverer = &recoverer{
 		environment: shared, inventory: s.inventoryKeeper, links: s.linkGuard, losses: s.lossTracker, stateFile: s.stateFile,
-		surplus: s.surplusTable, space: s.spaceMonitor, drain: s.drainer, damage: s.damageChecker,
+		surplus: s.surplusTable, space: s.spaceMonitor, drain: s.drainer, damage: s.damageChecker, occupiedScanTrigger: newTrigger(),
+	}
+	s.diskWatcher = &diskWatcher{
+		environment: shared, inventory: s.inventoryKeeper, losses: s.lossTracker, space: s.spaceMonitor,
+		collector: s.collector, recoverer: s.recoverer, moveTrigger: newTrigger(),
 	}
 }
 
@@ -195,6 +202,12 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.runOnTrigger(ctx, s.ownCopyTrigger, 0, "copy adopted files", s.replaceLinks) })
 	group.Go(func() {
 		s.runOnTrigger(ctx, s.treeTrigger, policy.AttestationInterval, "rebuild absent trees", s.rebuildTrees)
+	})
+	group.Go(func() { s.store.Disks.Run(ctx) })
+	group.Go(func() { s.runDiskWatcher(ctx) })
+	group.Go(func() { s.runMover(ctx) })
+	group.Go(func() {
+		s.runOnTrigger(ctx, s.occupiedScanTrigger, 0, "list the shards of a disk", s.recoverOccupiedShards)
 	})
 	group.Go(func() { s.checkAtStart(ctx) })
 	group.Wait()

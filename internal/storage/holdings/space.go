@@ -63,7 +63,7 @@ func (m *spaceMonitor) checkAccess() {
 }
 
 // SpareBytes returns the total space that the cache of [Service.SetCache] may occupy now. It does no I/O.
-func (m *spaceMonitor) SpareBytes() int64 { return m.store.Usage().AvailableBytes }
+func (m *spaceMonitor) SpareBytes() int64 { return m.store.GetSpareBytes() }
 
 // HasSpareInodes reports whether the cache may create another file.
 func (m *spaceMonitor) HasSpareInodes() bool { return m.store.HasSpareInodes() }
@@ -79,7 +79,7 @@ func (m *spaceMonitor) SetCache(cache objectstore.Cache) { m.store.SetCache(cach
 // recordAllocationFailure takes the error of a write of byteCount that found no space.
 func (m *spaceMonitor) recordAllocationFailure(byteCount int64, cause error) {
 	_, isFromFileSystem := errors.AsType[syscall.Errno](cause)
-	if isFromFileSystem && m.store.RefreshSpace() == nil && m.store.Usage().AvailableBytes >= byteCount {
+	if isFromFileSystem && m.store.RefreshSpace() == nil && m.store.Usage().GetMaxObjectBytes() >= byteCount {
 		m.inventory.update(func(*claims) {
 			m.allocationFailure = allocationFailure{byteCount, time.Now().Add(2 * m.config.Policy.PassLifetime)}
 		})
@@ -111,7 +111,7 @@ func (m *spaceMonitor) isOversized(object content.Object) bool {
 		return false
 	}
 	byteCount := objectstore.Footprint(object.Size)
-	deficitBytes := byteCount - m.GetRepairBytes()
+	deficitBytes := byteCount + m.store.Usage().FragmentedBytes - m.GetRepairBytes()
 	return byteCount > maxWriteBytes || (deficitBytes > 0 && deficitBytes > m.surplus.estimateEvictableBytes()+m.store.MeasureQuarantined(object))
 }
 

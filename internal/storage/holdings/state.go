@@ -42,6 +42,8 @@ type savedState struct {
 	// Incomplete and Gaps are those of the inventory.
 	Incomplete attestation.ShardSet `cbor:"10,keyasint,omitzero"`
 	Gaps       []attestation.GapRun `cbor:"11,keyasint,omitempty"`
+	// DiskCounters is Counters for the further disks, by directory.
+	DiskCounters map[string]objectstore.Counters `cbor:"12,keyasint,omitempty"`
 }
 
 // stateFile saves the claims, the space counters and its own fields, and loads them at a start.
@@ -97,7 +99,7 @@ func (f *stateFile) loadState() (isIntact bool, _ error) {
 	if state.Counters == nil {
 		return true, nil
 	}
-	return true, f.store.RestoreCounters(*state.Counters)
+	return true, f.store.RestoreCounters(*state.Counters, state.DiskCounters)
 }
 
 func (state *savedState) captureClaims(c *claims) {
@@ -173,8 +175,8 @@ func (f *stateFile) captureState(fingerprint signing.Hash) *savedState {
 		state.Fingerprint = fingerprint
 	}
 	if !f.needsRecount && !f.needsRecovery {
-		counters := f.store.Counters()
-		state.Counters = &counters
+		state.Counters = new(objectstore.Counters)
+		*state.Counters, state.DiskCounters = f.store.Counters()
 	}
 	return state
 }

@@ -24,6 +24,9 @@ type recoverer struct {
 	space     *spaceMonitor
 	drain     *drainer
 	damage    *damageChecker
+
+	// occupiedScanTrigger starts recoverOccupiedShards.
+	occupiedScanTrigger trigger
 }
 
 // recoverState rebuilds what the state file held. It is repeated until it succeeds, also by each start.

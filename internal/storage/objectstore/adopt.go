@@ -38,11 +38,11 @@ type AdoptHooks struct {
 
 // IsAdopted reports whether the object's name is a link into an adopted tree, or may be one after a read error.
 func (s *Store) IsAdopted(id content.ID) bool {
-	target, err := s.home.ReadLink(formatPath(objectsName, id))
+	target, err := s.directory.ReadLink(formatPath(objectsName, id))
 	if err == nil {
 		return target != ""
 	}
-	info, err := s.disk.Lstat(formatPath(objectsName, id))
+	info, err := s.home.Lstat(formatPath(objectsName, id))
 	return err != nil || !info.Mode().IsRegular()
 }
 
@@ -79,7 +79,7 @@ func (s *Store) walkDirectories(ctx context.Context, directories []string, hooks
 		return fmt.Errorf("adopt: %w", err)
 	}
 	index := walk.index
-	walk.storeInfo, err = os.Stat(s.home.FormatPath(""))
+	walk.storeInfo, err = os.Stat(s.directory.FormatPath(""))
 	for _, root := range roots {
 		if err == nil {
 			err = filepath.WalkDir(root, walk.visit)
@@ -215,7 +215,7 @@ func (w *adoptWalk) hashFile(file *adoptedFile, onHashed func(id content.ID, tre
 	if !w.reserveSpace(file, treeBytes) {
 		return nil
 	}
-	defer w.store.space.reservedBytes.Add(-treeBytes)
+	defer w.store.home.space.reservedBytes.Add(-treeBytes)
 	source, err := w.store.fileSystem.Open(string(file.Path))
 	if err != nil {
 		w.counts.SkippedCount++
@@ -227,8 +227,8 @@ func (w *adoptWalk) hashFile(file *adoptedFile, onHashed func(id content.ID, tre
 	var treePath string
 	if file.Size > maxTreelessSize {
 		treePath = newTemporaryPath()
-		defer func() { _ = w.store.disk.Remove(treePath) }() // Absent after the rename.
-		writes := w.store.disk.NewWriter()
+		defer func() { _ = w.store.home.Remove(treePath) }() // Absent after the rename.
+		writes := w.store.home.NewWriter()
 		id, err = writeTree(writes, treePath, data, file.Size)
 		writes.Close()
 	} else {
@@ -252,13 +252,12 @@ func (w contextWriter) Write(data []byte) (int, error) { return len(data), w.ctx
 // next walk restores a lost link, and [Store.Check] a lost tree.
 func (w *adoptWalk) link(file *adoptedFile, treePath string) error {
 	s, id := w.store, file.ID
-	path := formatPath(objectsName, id)
-	if info, err := s.disk.Stat(path); err == nil && !w.isLinkedOutsideRoots(id) {
+	if _, info, err := search(s.Disks, objectsName, id, (*disk).Stat); err == nil && !w.isLinkedOutsideRoots(id) {
 		return w.recordRestoredLink(file, info)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if target, _ := s.home.ReadLink(formatPath(quarantineName, id)); target == string(file.Path) {
+	if target, _ := s.directory.ReadLink(formatPath(quarantineName, id)); target == string(file.Path) {
 		return nil // Its bytes changed, although its size and time did not.
 	}
 	if isExpired, err := w.hooks.IsExpired(id); isExpired || err != nil {
@@ -287,18 +286,18 @@ func (s *Store) installLink(file *adoptedFile, treePath string) error {
 	id, path := file.ID, formatPath(objectsName, file.ID)
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
-	if target, _ := s.home.ReadLink(formatPath(objectsName, id)); target != "" { // After an error, the next walk replaces it.
+	if target, _ := s.directory.ReadLink(formatPath(objectsName, id)); target != "" { // After an error, the next walk replaces it.
 		defer s.openFiles.remove(id)
-		if err := s.disk.Remove(path); err != nil {
+		if err := s.home.Remove(path); err != nil {
 			return err
 		}
 	}
 	if treePath != "" {
-		if err := s.replace(id, treePath, formatPath(treesName, id), content.TreeSize(file.Size)); err != nil {
+		if err := s.home.replace(id, treePath, formatPath(treesName, id), content.TreeSize(file.Size)); err != nil {
 			return err
 		}
 	}
-	if err := s.home.Link(string(file.Path), path); !errors.Is(err, fs.ErrExist) {
+	if err := s.directory.Link(string(file.Path), path); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil // A copy arrived meanwhile.
@@ -333,15 +332,15 @@ func (s *Store) removeLinks(file *adoptedFile) (wasLinked bool, err error) {
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
 	for _, kind := range []string{quarantineName, objectsName} {
-		target, readErr := s.home.ReadLink(formatPath(kind, id))
+		target, readErr := s.directory.ReadLink(formatPath(kind, id))
 		err = errors.Join(err, readErr)
 		if target == string(file.Path) {
 			wasLinked = kind == objectsName
-			err = errors.Join(err, s.unlink(kind, id))
+			err = errors.Join(err, s.home.unlink(kind, id))
 		}
 	}
 	if wasLinked {
-		err = errors.Join(err, s.unlink(treesName, id))
+		err = errors.Join(err, s.home.unlink(treesName, id))
 	}
 	return wasLinked, err
 }

@@ -56,7 +56,7 @@ type adoptIndex struct {
 }
 
 func (s *Store) openAdoptIndex() (index *adoptIndex, err error) {
-	index = &adoptIndex{store: s, nextPath: newTemporaryPath(), writes: s.disk.NewWriter()}
+	index = &adoptIndex{store: s, nextPath: newTemporaryPath(), writes: s.home.NewWriter()}
 	next, err := index.writes.Create(index.nextPath)
 	if err != nil {
 		return nil, err
@@ -69,7 +69,7 @@ func (s *Store) openAdoptIndex() (index *adoptIndex, err error) {
 
 // openPrevious ignores an error. Without a previous index, or past damage in it, files are hashed again.
 func (x *adoptIndex) openPrevious() {
-	if previous, err := x.store.disk.Open(adoptIndexName); err == nil {
+	if previous, err := x.store.home.Open(adoptIndexName); err == nil {
 		x.previous, x.decoder = previous, cbor.NewDecoder(io.NewSectionReader(previous, 0, math.MaxInt64))
 		x.advance()
 	}
@@ -120,7 +120,7 @@ func (x *adoptIndex) finish(isChanged bool) error {
 	x.writes.Keep(x.next)
 	if err != nil || !isChanged {
 		x.writes.Close()
-		return errors.Join(err, x.store.disk.Remove(x.nextPath))
+		return errors.Join(err, x.store.home.Remove(x.nextPath))
 	}
 	return x.store.publishFile(x.writes, x.nextPath, adoptIndexName)
 }

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -97,7 +98,7 @@ func (w *adoptWalk) isLinkedOutsideRoots(id content.ID) bool {
 	if !w.isNewList {
 		return false
 	}
-	target, _ := w.store.home.ReadLink(formatPath(objectsName, id)) // After an error, the next walk links the file.
+	target, _ := w.store.directory.ReadLink(formatPath(objectsName, id)) // After an error, the next walk links the file.
 	return w.isOutsideRoots(target)
 }
 
@@ -111,7 +112,7 @@ func (w *adoptWalk) withdrawOutsideRoots() error {
 			return err
 		}
 		for _, id := range ids {
-			target, err := w.store.home.ReadLink(formatPath(objectsName, id))
+			target, err := w.store.directory.ReadLink(formatPath(objectsName, id))
 			if err != nil {
 				return err
 			}
@@ -127,24 +128,21 @@ func (w *adoptWalk) withdrawOutsideRoots() error {
 }
 
 // IsOwnCopy reports whether the open file has the object's name itself, and was not reached by a link.
-func (r *Reader) IsOwnCopy() bool { return r.hasName(r.formatPath()) }
+func (r *Reader) IsOwnCopy() bool {
+	return r.isSameFile(r.file.disk.Lstat(formatPath(objectsName, r.object.ID)))
+}
 
 // IsInside reports whether the open file lies in one of directories. The owner of an adopted
 // tree can replace a file in it with a link to any other.
 func (r *Reader) IsInside(directories []string) bool {
-	path, err := filepath.EvalSymlinks(r.formatPath())
+	path, err := filepath.EvalSymlinks(r.store.directory.FormatPath(formatPath(objectsName, r.object.ID)))
 	roots, _ := resolveRoots(directories) // A missing directory contains nothing.
-	isInside := err == nil && isInsideRoots(path, roots) && r.hasName(path)
+	isInside := err == nil && isInsideRoots(path, roots) && r.isSameFile(r.store.fileSystem.Lstat(path))
 	r.isAdopted.Store(isInside)
 	return isInside
 }
 
-func (r *Reader) formatPath() string {
-	return r.store.home.FormatPath(formatPath(objectsName, r.object.ID))
-}
-
-func (r *Reader) hasName(path string) bool {
+func (r *Reader) isSameFile(named fs.FileInfo, namedErr error) bool {
 	opened, openedErr := r.file.Stat()
-	named, namedErr := r.store.fileSystem.Lstat(path)
 	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }

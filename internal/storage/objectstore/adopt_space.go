@@ -47,7 +47,7 @@ func (w *adoptWalk) mayUseFreedReserve(file *adoptedFile, treeBytes int64) bool 
 
 // limitFreedReserve reduces what earlier walks have freed so that it leaves half of the reserve. Other writers may have used it since.
 func (s *Store) limitFreedReserve() {
-	volume, _ := measureVolume(s.disk)                                                     // An error leaves nothing.
+	volume, _ := measureVolume(s.home)                                                     // An error leaves nothing.
 	maxBytes := max(0, volume.AvailableBytes-computeReserveBytes(volume.TotalBytes)/2) / 2 // For links, and for trees.
 	s.freed = freedReserve{linkCount: min(s.freed.linkCount, maxBytes/blockSize), treeBytes: min(s.freed.treeBytes, maxBytes)}
 	if s.freed.linkCount == 0 {
@@ -66,7 +66,7 @@ func (w *adoptWalk) reserveSpace(file *adoptedFile, treeBytes int64) bool {
 		w.unlinkedCount, w.spaceErr = w.unlinkedCount+1, err
 		return false
 	}
-	w.store.space.reservedBytes.Add(treeBytes)
+	w.store.home.space.reservedBytes.Add(treeBytes)
 	w.store.ShrinkCache()
 	return true
 }
@@ -87,6 +87,6 @@ func (w *adoptWalk) measureFreedReserve(id content.ID) freedReserve {
 	if w.store.CheckReserve(0) == nil {
 		return freedReserve{}
 	}
-	treeBytes, _ := w.store.measureFile(formatPath(treesName, id)) // A small file has none.
+	treeBytes, _ := w.store.home.measureFile(formatPath(treesName, id)) // A small file has none.
 	return freedReserve{linkCount: 1, treeBytes: treeBytes}
 }

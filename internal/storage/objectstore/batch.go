@@ -18,10 +18,8 @@ import (
 // contents and one for their names. It is not safe for concurrent use.
 type Batch struct {
 	store   *Store
-	writes  backend.Writer
+	writes  map[*disk]*diskWrites
 	entries []stagedObject
-	// existingPaths are the files that [Batch.AddStored] found.
-	existingPaths []string
 	// LastValidEpoch is that of the upload that writes the batch, or 0. [Store.CancelWrites] reports it.
 	LastValidEpoch uint64
 }
@@ -37,44 +35,72 @@ type stagedObject struct {
 	isSuspended bool
 	// isRestored means that dataPath is the existing file of a [Part].
 	isRestored bool
+	// disk has the files. source is set for a copy from another disk, whose SHA-256 is unknown.
+	disk, source *disk
+}
+
+// diskWrites is the part of a batch on one disk.
+type diskWrites struct {
+	backend.Writer
+	// existingPaths are the files that [Batch.AddStored] found, and finalPaths those that the commit has renamed.
+	existingPaths, finalPaths []string
 }
 
 // NewBatch returns an empty batch. The caller ends it with [Batch.Commit].
-func (s *Store) NewBatch() *Batch { return &Batch{store: s, writes: s.disk.NewWriter()} }
+func (s *Store) NewBatch() *Batch { return &Batch{store: s, writes: map[*disk]*diskWrites{}} }
+
+func (b *Batch) getWrites(d *disk) *diskWrites {
+	if b.writes[d] == nil {
+		b.writes[d] = &diskWrites{Writer: d.NewWriter()}
+	}
+	return b.writes[d]
+}
 
 // Add reads exactly object.Size bytes from data, in constant memory, into a temporary file.
 // The error wraps [content.ErrMismatch] if either hash differs, [io.ErrUnexpectedEOF] if data is
 // short, and [ErrFull] if there is no space. An error leaves the rest of the batch intact.
-func (b *Batch) Add(object content.Object, data io.Reader) error { return b.add(object, data, nil, "") }
+func (b *Batch) Add(object content.Object, data io.Reader) error {
+	return b.add(object, data, nil, Part{})
+}
 
-// add takes a record for a resumable write, and otherwise nil. restoredPath is that of a [Part], or empty.
-func (b *Batch) add(object content.Object, data io.Reader, record *partRecord, restoredPath string) error {
+// add takes a record for a resumable write, and otherwise nil. restored may be the zero value.
+func (b *Batch) add(object content.Object, data io.Reader, record *partRecord, restored Part) error {
+	staged := stagedObject{object: object, dataPath: restored.path, isRestored: restored.path != ""}
 	err := object.Validate()
 	if err == nil {
-		err = b.store.reserveObject(b.writes, object)
+		err = b.store.reserve(Footprint(object.Size), func() (err error) {
+			candidates := b.store.Disks.rank(object.ID[0])
+			if staged.isRestored {
+				candidates = []*disk{restored.disk}
+			}
+			staged.disk, err = reserveOnFirst(candidates, object)
+			return err
+		})
 	}
 	if err != nil {
-		b.store.DeletePart(Part{path: restoredPath})
+		restored.Delete()
 		return fmt.Errorf("store object %s: %w", object.ID, err)
 	}
-	staged := stagedObject{
-		object: object, dataPath: cmp.Or(restoredPath, newTemporaryPath()), isRestored: restoredPath != "",
-		lastValidEpoch: b.LastValidEpoch, isCancelled: new(atomic.Bool),
-	}
+	return b.stage(staged, data, record)
+}
+
+// stage writes the temporary files of staged, whose space is reserved.
+func (b *Batch) stage(staged stagedObject, data io.Reader, record *partRecord) error {
+	staged.dataPath, staged.lastValidEpoch, staged.isCancelled = cmp.Or(staged.dataPath, newTemporaryPath()), b.LastValidEpoch, new(atomic.Bool)
 	write := writeSmall
-	if object.Size > maxTreelessSize {
+	if staged.object.Size > maxTreelessSize {
 		staged.treePath, write = newTemporaryPath(), writeLarge
 	}
 	if record != nil {
 		staged.recordPath = staged.dataPath + partSuffix
-		b.store.partPaths.Store(staged.dataPath, true)
-		b.store.savePartRecord(staged.dataPath, record)
+		staged.disk.partPaths.Store(staged.dataPath, true)
+		staged.disk.savePartRecord(staged.dataPath, record)
 	}
 	b.store.registerStaged(staged)
-	if err := cmp.Or(write(b.writes, staged, cancellableReader{data, staged}), staged.checkCancelled()); err != nil {
+	if err := cmp.Or(write(b.getWrites(staged.disk), staged, cancellableReader{data, staged}), staged.checkCancelled()); err != nil {
 		staged.isSuspended = record != nil && errors.Is(err, ErrSuspended)
 		b.store.discard(staged)
-		return fmt.Errorf("store object %s: %w", object.ID, markFull(err))
+		return fmt.Errorf("store object %s: %w", staged.object.ID, markFull(err))
 	}
 	b.entries = append(b.entries, staged)
 	return nil
@@ -84,14 +110,13 @@ func (b *Batch) add(object content.Object, data io.Reader, record *partRecord, r
 // An adopted file does not qualify, since its owner may delete it. If there is no such copy,
 // [IsLost] is true of the error; if object misdescribes an intact copy, it wraps [content.ErrMismatch].
 func (b *Batch) AddStored(object content.Object) error {
-	path := formatPath(objectsName, object.ID)
-	if info, err := b.store.disk.Lstat(path); err != nil {
-		return b.store.classifyReadError(err)
+	if d, info, err := search(b.store.Disks, objectsName, object.ID, (*disk).Lstat); err != nil {
+		return d.classifyReadError(err)
 	} else if !info.Mode().IsRegular() {
 		return ErrNotFound
 	}
 	sha256Hash := sha256.New()
-	size, err := b.store.Check(object.ID, sha256Hash)
+	d, size, err := b.store.checkCopy(object.ID, sha256Hash, nil)
 	if err != nil {
 		return err
 	}
@@ -101,9 +126,10 @@ func (b *Batch) AddStored(object content.Object) error {
 	}
 	// A process that crashed, or a commit that failed, may have left these names unsynced, and an
 	// operator who copied the file here its bytes too.
-	b.existingPaths = append(b.existingPaths, path)
+	writes := b.getWrites(d)
+	writes.existingPaths = append(writes.existingPaths, formatPath(objectsName, object.ID))
 	if size > maxTreelessSize {
-		b.existingPaths = append(b.existingPaths, formatPath(treesName, object.ID))
+		writes.existingPaths = append(writes.existingPaths, formatPath(treesName, object.ID))
 	}
 	return nil
 }
@@ -123,15 +149,6 @@ func markFull(err error) error {
 	return err
 }
 
-// discard deletes the temporary files of staged and releases its reservation.
-func (s *Store) discard(staged stagedObject) {
-	s.unregisterStaged(staged)
-	for _, path := range staged.listPaths() {
-		_ = s.disk.Remove(path) // The next start deletes what remains.
-	}
-	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
-}
-
 // listPaths returns the temporary files to delete when the write ends without a commit.
 func (o stagedObject) listPaths() []string {
 	paths := []string{o.dataPath, o.treePath, o.recordPath}
@@ -139,80 +156,4 @@ func (o stagedObject) listPaths() []string {
 		paths = []string{o.treePath}
 	}
 	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
-}
-
-// Commit makes every added object durable under its final name, and empties the batch. After an
-// error, each object is either absent or complete, and no temporary file remains.
-// pin may be nil; otherwise it is durable before any name is, so a crash leaves no unpinned orphan.
-func (b *Batch) Commit(pin *Pin) error {
-	entries, existingPaths, finalPaths := b.entries, slices.Clone(b.existingPaths), b.existingPaths
-	b.entries, b.existingPaths = nil, nil
-	defer b.writes.Close()
-	err := b.writes.Sync(nil)
-	if pin != nil {
-		err = errors.Join(err, pin.wait())
-	}
-	var cancelErr error
-	for _, staged := range entries {
-		if err == nil {
-			finalPaths, err = b.store.install(staged, finalPaths)
-		}
-		if err != nil {
-			b.store.discard(staged)
-		}
-		if errors.Is(err, ErrCancelled) {
-			cancelErr, err = err, nil // The other objects are still needed.
-		}
-	}
-	if err == nil {
-		err = cmp.Or(b.writes.Sync(finalPaths, existingPaths...), cancelErr)
-	}
-	if err != nil {
-		return fmt.Errorf("commit %d objects: %w", len(entries), markFull(err))
-	}
-	for _, staged := range entries {
-		b.store.deleteQuarantined(staged.object.ID)
-	}
-	return nil
-}
-
-// install renames the files of staged and appends their new paths. The tree goes first, so that
-// a reader of the object finds it.
-func (s *Store) install(staged stagedObject, finalPaths []string) ([]string, error) {
-	id := staged.object.ID
-	s.prefixLocks[id[0]].Lock()
-	defer s.prefixLocks[id[0]].Unlock()
-	if err := staged.checkCancelled(); err != nil {
-		return finalPaths, err
-	}
-	if staged.treePath != "" {
-		finalPaths = append(finalPaths, formatPath(treesName, id))
-		if err := s.replace(id, staged.treePath, finalPaths[len(finalPaths)-1], content.TreeSize(staged.object.Size)); err != nil {
-			return nil, err
-		}
-	}
-	path := formatPath(objectsName, id)
-	if err := s.replace(id, staged.dataPath, path, staged.object.Size); err != nil {
-		return nil, err
-	}
-	if staged.recordPath != "" {
-		_ = s.disk.Remove(staged.recordPath) // The next start deletes what remains.
-	}
-	s.unregisterStaged(staged)
-	s.unmovable.Delete(id)
-	s.space.reservedBytes.Add(-Footprint(staged.object.Size))
-	return append(finalPaths, path), nil
-}
-
-// deleteQuarantined deletes the damaged copy of id, once an intact one is durable.
-func (s *Store) deleteQuarantined(id content.ID) {
-	s.prefixLocks[id[0]].Lock()
-	defer s.prefixLocks[id[0]].Unlock()
-	// Since the commit, a failed read may have quarantined the intact copy.
-	if _, err := s.disk.Lstat(formatPath(quarantineName, id)); err != nil {
-		return
-	}
-	if _, err := s.disk.Lstat(formatPath(objectsName, id)); err == nil {
-		_ = s.unlink(quarantineName, id) // A copy that remains only takes space.
-	}
 }

@@ -32,14 +32,14 @@ func (s *Store) cancelWrite(staged stagedObject) {
 	s.prefixLocks[staged.object.ID[0]].Lock()
 	defer s.prefixLocks[staged.object.ID[0]].Unlock()
 	staged.isCancelled.Store(true)
-	writes := s.disk.NewWriter()
+	writes := staged.disk.NewWriter()
 	defer writes.Close()
 	for _, path := range staged.listPaths() {
 		// Create truncates the file, whose bytes the batch's descriptor would keep on the disk.
 		if file, err := writes.Create(path); err == nil {
 			_ = file.Close() // It is empty.
 		}
-		_ = s.disk.Remove(path) // The batch tries again.
+		_ = staged.disk.Remove(path) // The batch tries again.
 	}
 }
 

@@ -16,19 +16,25 @@ import (
 // where it stays until an intact copy arrives, and returns an error that wraps [ErrDamaged].
 // An error from observer stops the check and is returned; that is how a caller throttles or cancels.
 func (s *Store) Check(id content.ID, observer io.Writer) (size int64, err error) {
+	_, size, err = s.checkCopy(id, observer, nil)
+	return size, err
+}
+
+// checkCopy is [Store.Check], and also returns the disk of the file. If only is set, it ignores the other disks.
+func (s *Store) checkCopy(id content.ID, observer io.Writer, only *disk) (d *disk, size int64, err error) {
 	s.openFiles.remove(id) // The cached descriptor may be what has failed.
-	file, info, err := s.openObject(id)
+	d, file, info, err := s.openObject(id, only)
 	if err != nil {
 		if errors.Is(err, ErrDamaged) {
-			s.quarantine(id, nil)
+			s.quarantine(d, id, nil)
 		}
-		return 0, err
+		return d, 0, err
 	}
 	defer func() { _ = file.Close() }() // Read-only.
 	size = info.Size()
 	comparer := treeComparer{}
 	if size > maxTreelessSize {
-		comparer.stored, err = s.disk.Open(formatPath(treesName, id))
+		comparer.stored, err = d.Open(formatPath(treesName, id))
 		if err == nil {
 			defer func() { _ = comparer.stored.Close() }() // Read-only.
 		} else {
@@ -38,25 +44,25 @@ func (s *Store) Check(id content.ID, observer io.Writer) (size int64, err error)
 	observed := &observedReader{source: io.NewSectionReader(file, 0, size), observer: observer}
 	actualID, err := content.BuildTree(&comparer, observed, size)
 	if observed.observerErr != nil {
-		return 0, observed.observerErr
+		return d, 0, observed.observerErr
 	}
 	if err == nil && actualID != id {
 		err = fmt.Errorf("size=%d blake3=%s", size, actualID)
 	}
 	if err != nil {
-		err = s.classifyReadError(err)
+		err = d.classifyReadError(err)
 		if errors.Is(err, ErrDamaged) {
-			s.quarantine(id, info)
+			s.quarantine(d, id, info)
 		}
-		return 0, fmt.Errorf("check object %s: %w", id, err)
+		return d, 0, fmt.Errorf("check object %s: %w", id, err)
 	}
 	s.unmovable.Delete(id)
 	if comparer.isDifferent {
-		if _, err, _ := s.rebuilds.Do(id.String(), func() (any, error) { return nil, s.rebuildTree(id, file, size) }); err != nil {
-			return 0, fmt.Errorf("rebuild tree of %s: %w", id, markFull(err))
+		if _, err, _ := s.rebuilds.Do(id.String(), func() (any, error) { return nil, s.rebuildTree(d, id, file, size) }); err != nil {
+			return d, 0, fmt.Errorf("rebuild tree of %s: %w", id, markFull(err))
 		}
 	}
-	return size, nil
+	return d, size, nil
 }
 
 // observedReader is [io.TeeReader] that keeps the writer's error apart from the disk's.
@@ -92,10 +98,10 @@ func (c *treeComparer) WriteAt(expected []byte, offset int64) (int, error) {
 }
 
 // rebuildTree is exempt from the quota: a full server must still answer audits.
-func (s *Store) rebuildTree(id content.ID, file backend.File, size int64) error {
+func (s *Store) rebuildTree(d *disk, id content.ID, file backend.File, size int64) error {
 	temporaryPath, path := newTemporaryPath(), formatPath(treesName, id)
-	defer func() { _ = s.disk.Remove(temporaryPath) }() // Absent after the rename.
-	writes := s.disk.NewWriter()
+	defer func() { _ = d.Remove(temporaryPath) }() // Absent after the rename.
+	writes := d.NewWriter()
 	defer writes.Close()
 	actualID, err := writeTree(writes, temporaryPath, io.NewSectionReader(file, 0, size), size)
 	if err != nil {
@@ -109,24 +115,24 @@ func (s *Store) rebuildTree(id content.ID, file backend.File, size int64) error 
 	}
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
-	return s.replace(id, temporaryPath, path, content.TreeSize(size)) // If a crash loses the name, it is rebuilt again.
+	return d.replace(id, temporaryPath, path, content.TreeSize(size)) // If a crash loses the name, it is rebuilt again.
 }
 
 // quarantine moves the file of id aside, unless it was replaced since checked was read. The
 // file may be most of the last copy, so it is not deleted.
-func (s *Store) quarantine(id content.ID, checked fs.FileInfo) {
+func (s *Store) quarantine(d *disk, id content.ID, checked fs.FileInfo) {
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
 	path, quarantinePath := formatPath(objectsName, id), formatPath(quarantineName, id)
-	current, err := s.disk.Stat(path)
+	current, err := d.Stat(path)
 	if err == nil && checked != nil && !isUnchanged(current, checked) {
 		return
 	}
 	s.openFiles.remove(id)
-	replacedBytes, _ := s.measureFile(quarantinePath) // Usually absent.
-	if err := s.disk.Rename(path, quarantinePath); err == nil {
-		s.space.add(id[0], -replacedBytes)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	replacedBytes, _ := d.measureFile(quarantinePath) // Usually absent.
+	if err := d.Rename(path, quarantinePath); err == nil {
+		d.space.add(id[0], -replacedBytes)
+	} else if !errors.Is(err, fs.ErrNotExist) && !d.hasEnded() {
 		s.unmovable.Store(id, true)
 	}
 }
@@ -135,11 +141,11 @@ func (s *Store) quarantine(id content.ID, checked fs.FileInfo) {
 // transient read error. Only an error from observer, which is as in [Store.Check], is returned.
 func (s *Store) Restore(id content.ID, observer io.Writer) (isRestored bool, err error) {
 	path, quarantinePath := formatPath(objectsName, id), formatPath(quarantineName, id)
-	checked, err := s.disk.Stat(quarantinePath)
+	d, checked, err := search(s.Disks, quarantineName, id, (*disk).Stat)
 	if err != nil || !checked.Mode().IsRegular() {
 		return false, nil
 	}
-	file, err := s.disk.Open(quarantinePath)
+	file, err := d.Open(quarantinePath)
 	if err != nil {
 		return false, nil
 	}
@@ -150,11 +156,11 @@ func (s *Store) Restore(id content.ID, observer io.Writer) (isRestored bool, err
 	}
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
-	current, err := s.disk.Stat(quarantinePath)
-	if _, nameErr := s.disk.Lstat(path); !errors.Is(nameErr, fs.ErrNotExist) || err != nil || !isUnchanged(current, checked) {
+	current, err := d.Stat(quarantinePath)
+	if _, nameErr := d.Lstat(path); !errors.Is(nameErr, fs.ErrNotExist) || err != nil || !isUnchanged(current, checked) {
 		return false, nil
 	}
-	return s.disk.Rename(quarantinePath, path) == nil, nil // If a crash undoes the rename, the next scrub repeats it.
+	return d.Rename(quarantinePath, path) == nil, nil // If a crash undoes the rename, the next scrub repeats it.
 }
 
 func isUnchanged(current, checked fs.FileInfo) bool {
@@ -163,5 +169,5 @@ func isUnchanged(current, checked fs.FileInfo) bool {
 
 // ListQuarantined returns the IDs of the damaged files that start with prefix.
 func (s *Store) ListQuarantined(prefix byte) ([]content.ID, error) {
-	return s.listIDs(quarantineName, prefix)
+	return s.Disks.listIDs(quarantineName, prefix)
 }

@@ -17,18 +17,19 @@ type DamagedCopy struct {
 // OpenDamaged opens the quarantined copy of object. The error wraps [ErrNotFound] if there is none.
 // A quarantined link does not qualify, since its target may now be a private file.
 func (s *Store) OpenDamaged(object content.Object) (*DamagedCopy, error) {
-	path := formatPath(quarantineName, object.ID)
+	kind := quarantineName
 	if _, isUnmovable := s.unmovable.Load(object.ID); isUnmovable {
-		path = formatPath(objectsName, object.ID)
+		kind = objectsName
 	}
-	if info, err := s.disk.Lstat(path); err != nil || !info.Mode().IsRegular() {
+	d, info, err := search(s.Disks, kind, object.ID, (*disk).Lstat)
+	if err != nil || !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("open damaged object %s: %w", object.ID, ErrNotFound)
 	}
-	file, err := s.disk.Open(path)
+	file, err := d.Open(formatPath(kind, object.ID))
 	if err != nil {
-		return nil, fmt.Errorf("open damaged object %s: %w", object.ID, s.classifyReadError(err))
+		return nil, fmt.Errorf("open damaged object %s: %w", object.ID, d.classifyReadError(err))
 	}
-	return &DamagedCopy{reader: &Reader{store: s, object: object, file: newSharedFile(file, nil)}}, nil
+	return &DamagedCopy{reader: &Reader{store: s, object: object, file: newSharedFile(d, file, nil)}}, nil
 }
 
 // HasStoredTree reports whether the groups of a damaged object of this size can be verified singly.

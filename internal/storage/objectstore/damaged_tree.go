@@ -31,10 +31,10 @@ func (c *DamagedCopy) HasIntactTree() bool {
 // RecoverTree replaces a lost or damaged tree, which damaged bytes cannot rebuild. fetchProofs yields
 // unverified candidates for each span that the stored tree does not prove. c does not use the new tree.
 func (c *DamagedCopy) RecoverTree(fetchProofs func(content.Span) iter.Seq[[]byte]) error {
-	s, object := c.reader.store, c.reader.object
+	s, d, object := c.reader.store, c.reader.file.disk, c.reader.object
 	temporaryPath := newTemporaryPath()
-	defer func() { _ = s.disk.Remove(temporaryPath) }() // Absent after the rename.
-	writes := s.disk.NewWriter()
+	defer func() { _ = d.Remove(temporaryPath) }() // Absent after the rename.
+	writes := d.NewWriter()
 	defer writes.Close()
 	err := fillFile(writes, writes.Create, temporaryPath, func(tree backend.File) error {
 		for span := range listSpans(object.Size) {
@@ -59,7 +59,7 @@ func (c *DamagedCopy) RecoverTree(fetchProofs func(content.Span) iter.Seq[[]byte
 	if hasFile, _ := s.hasAnyFile(object.ID); !hasFile { // An unreadable name gets no tree either.
 		return fmt.Errorf("recover tree of %s: %w", object.ID, ErrNotFound)
 	}
-	return s.replace(object.ID, temporaryPath, formatPath(treesName, object.ID), content.TreeSize(object.Size))
+	return d.replace(object.ID, temporaryPath, formatPath(treesName, object.ID), content.TreeSize(object.Size))
 }
 
 func (c *DamagedCopy) findProof(span content.Span, candidates iter.Seq[[]byte]) ([]byte, error) {

@@ -8,12 +8,13 @@ import (
 // OpenGrowing opens the store's own copy of id, or else the temporary file of its newest write, which
 // has the unverified bytes so far. It never opens an adopted file. It may miss a file that a commit is renaming.
 func (s *Store) OpenGrowing(id content.ID) (backend.File, error) {
-	path := formatPath(objectsName, id)
-	if info, err := s.disk.Lstat(path); err == nil && info.Mode().IsRegular() {
-		return s.disk.Open(path)
+	if d, info, err := search(s.Disks, objectsName, id, (*disk).Lstat); err == nil && info.Mode().IsRegular() {
+		return d.Open(formatPath(objectsName, id))
 	}
 	if dataPath, isStaged := s.stagedPaths.Load(id); isStaged {
-		return s.disk.Open(dataPath.(string))
+		if staged, isStaged := s.staged.Load(dataPath); isStaged {
+			return staged.(stagedObject).disk.Open(dataPath.(string))
+		}
 	}
 	return nil, ErrNotFound
 }
@@ -21,10 +22,4 @@ func (s *Store) OpenGrowing(id content.ID) (backend.File, error) {
 func (s *Store) registerStaged(staged stagedObject) {
 	s.staged.Store(staged.dataPath, staged)
 	s.stagedPaths.Store(staged.object.ID, staged.dataPath)
-}
-
-func (s *Store) unregisterStaged(staged stagedObject) {
-	s.staged.Delete(staged.dataPath)
-	s.stagedPaths.CompareAndDelete(staged.object.ID, staged.dataPath)
-	s.partPaths.Delete(staged.dataPath)
 }

@@ -6,16 +6,17 @@ import (
 	"io"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
 // MeasureQuarantined returns the space of the quarantined copy of object, with its tree, if
 // [Store.RepairInPlace] can reuse it, and otherwise 0.
 func (s *Store) MeasureQuarantined(object content.Object) int64 {
-	info, err := s.disk.Lstat(formatPath(quarantineName, object.ID))
+	d, info, err := search(s.Disks, quarantineName, object.ID, (*disk).Lstat)
 	if err != nil || !info.Mode().IsRegular() {
 		return 0
 	}
-	treeBytes, _ := s.measureFile(formatPath(treesName, object.ID)) // It is 0 for an absent tree.
+	treeBytes, _ := d.measureFile(formatPath(treesName, object.ID)) // It is 0 for an absent tree.
 	return roundToBlocks(info.Size()) + treeBytes
 }
 
@@ -24,10 +25,11 @@ func (s *Store) MeasureQuarantined(object content.Object) int64 {
 // group that the stored tree proves is never written, so a failure or a crash destroys nothing that was usable.
 func (s *Store) RepairInPlace(object content.Object, data io.Reader) error {
 	growthBytes := max(0, Footprint(object.Size)-s.MeasureQuarantined(object))
-	if err := s.reserve(growthBytes); err != nil {
+	d, _, _ := search(s.Disks, quarantineName, object.ID, (*disk).Lstat) // OpenDamaged reports an error.
+	if err := s.reserve(growthBytes, func() error { return d.space.tryReserve(growthBytes) }); err != nil {
 		return fmt.Errorf("repair object %s: %w", object.ID, err)
 	}
-	defer s.space.reservedBytes.Add(-growthBytes)
+	defer d.space.reservedBytes.Add(-growthBytes)
 	err := errors.Join(s.overwriteDamage(object, data), s.Recount(object.ID[0]))
 	if err != nil {
 		return fmt.Errorf("repair object %s: %w", object.ID, markFull(err))
@@ -35,7 +37,7 @@ func (s *Store) RepairInPlace(object content.Object, data io.Reader) error {
 	if isRestored, _ := s.Restore(object.ID, io.Discard); !isRestored { // Only the observer can fail.
 		return fmt.Errorf("repair object %s: %w after its damaged groups were written", object.ID, content.ErrMismatch)
 	}
-	writes := s.disk.NewWriter()
+	writes := d.NewWriter()
 	defer writes.Close()
 	if err := writes.Sync([]string{formatPath(objectsName, object.ID)}); err != nil {
 		return fmt.Errorf("repair object %s: %w", object.ID, err)
@@ -50,7 +52,7 @@ func (s *Store) overwriteDamage(object content.Object, data io.Reader) error {
 		return err
 	}
 	defer damaged.Close()
-	writes := s.disk.NewWriter()
+	writes := damaged.reader.file.disk.NewWriter()
 	defer writes.Close()
 	file, err := writes.Overwrite(formatPath(quarantineName, object.ID))
 	if err != nil {
@@ -64,9 +66,9 @@ func (s *Store) overwriteDamage(object content.Object, data io.Reader) error {
 			_, err = file.WriteAt(group, offset)
 		}
 	}
-	// The damage may include appended bytes. The files of the in-memory test disk cannot be truncated.
-	if truncater, ok := file.(interface{ Truncate(size int64) error }); ok && err == nil {
-		err = truncater.Truncate(object.Size)
+	// The damage may include appended bytes.
+	if err == nil {
+		err = backend.Truncate(file, object.Size)
 	}
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -23,14 +23,15 @@ var maxOpenFileCount = descriptors.GetBudget().CachedObjectCount
 // sharedFile is an object's descriptor, with one reference for each [Reader] and one for [openFileCache].
 type sharedFile struct {
 	backend.File
+	disk           *disk
 	info           fs.FileInfo
 	referenceCount atomic.Int64
 	// computedTree is the last tree that a reader has computed from the file, or nil.
 	computedTree atomic.Pointer[io.ReaderAt]
 }
 
-func newSharedFile(file backend.File, info fs.FileInfo) *sharedFile {
-	shared := &sharedFile{File: file, info: info}
+func newSharedFile(d *disk, file backend.File, info fs.FileInfo) *sharedFile {
+	shared := &sharedFile{File: file, disk: d, info: info}
 	shared.referenceCount.Store(1)
 	return shared
 }
@@ -89,6 +90,16 @@ func (c *openFileCache) remove(id content.ID) {
 	}
 }
 
+// removeAll releases the descriptors, which would keep a disk from being unmounted.
+func (c *openFileCache) removeAll() {
+	c.mutex.Lock()
+	ids := c.files.Keys()
+	c.mutex.Unlock()
+	for _, id := range ids {
+		c.remove(id)
+	}
+}
+
 // acquireOpenFile returns the cached descriptor of id if its path still names that file, unmodified.
 // Otherwise it returns nil. So a deletion or replacement by any program takes effect at once.
 func (s *Store) acquireOpenFile(id content.ID) *sharedFile {
@@ -96,7 +107,7 @@ func (s *Store) acquireOpenFile(id content.ID) *sharedFile {
 	if file == nil {
 		return nil
 	}
-	current, err := s.disk.Stat(formatPath(objectsName, id))
+	current, err := file.disk.Stat(formatPath(objectsName, id))
 	if err == nil && os.SameFile(current, file.info) && isUnchanged(current, file.info) && current.Mode() == file.info.Mode() {
 		return file
 	}
@@ -107,12 +118,12 @@ func (s *Store) acquireOpenFile(id content.ID) *sharedFile {
 
 // openSharedFile opens the file of id, and caches the descriptor of a small one on the real disk.
 func (s *Store) openSharedFile(id content.ID) (*sharedFile, error) {
-	file, info, err := s.openObject(id)
+	d, file, info, err := s.openObject(id, nil)
 	if err != nil {
 		return nil, err
 	}
-	shared := newSharedFile(file, info)
-	if _, isReal := file.(*os.File); isReal && info.Size() <= maxOpenFileSize {
+	shared := newSharedFile(d, file, info)
+	if backend.GetOSFile(file) != nil && info.Size() <= maxOpenFileSize {
 		s.openFiles.add(id, shared)
 	}
 	return shared, nil

@@ -33,6 +33,7 @@ type Part struct {
 	File       backend.File
 	Size       int64
 	ReceivedAt time.Time
+	disk       *disk
 	path       string
 }
 
@@ -40,68 +41,68 @@ type Part struct {
 // data starts with the bytes of restored, which may be the zero value. They are written over themselves, since
 // a sync would not report that an earlier process failed to write them. Any error but [ErrSuspended] deletes restored.
 func (b *Batch) AddResumable(object content.Object, data io.Reader, restored Part) error {
-	return b.add(object, data, &partRecord{object, b.LastValidEpoch, restored.Size, restored.ReceivedAt.UnixMilli()}, restored.path)
+	return b.add(object, data, &partRecord{object, b.LastValidEpoch, restored.Size, restored.ReceivedAt.UnixMilli()}, restored)
+}
+
+// TakeParts returns the parts that [Open] found, once. The caller closes their files,
+// and passes each to [Batch.AddResumable] or [Part.Delete].
+func (s *Store) TakeParts() (parts []Part) {
+	parts, s.parts = s.parts, nil
+	return parts
 }
 
 // savePartRecord ignores errors: without a record, the next start deletes the temporary file.
-func (s *Store) savePartRecord(dataPath string, record *partRecord) {
-	writes := s.disk.NewWriter()
+func (d *disk) savePartRecord(dataPath string, record *partRecord) {
+	writes := d.NewWriter()
 	defer writes.Close()
 	_ = writeFile(writes, dataPath+partSuffix, sealRecord(signing.Encode(record)))
 }
 
-// loadPart adds the temporary file at dataPath to s.parts, if it has an intact record and is not empty.
+// loadPart returns the temporary file at dataPath, if it has an intact record and is not empty.
 // It renames both files: after a reload, a write of the previous store may still delete or rename those paths.
-func (s *Store) loadPart(dataPath string) {
+func (d *disk) loadPart(dataPath string) []Part {
 	revokePartWriter(dataPath)
-	data, err := s.readRecord(dataPath + partSuffix)
+	data, err := d.readRecord(dataPath + partSuffix)
 	if err != nil {
-		return
+		return nil
 	}
 	record, decodeErr := signing.Decode[partRecord](data)
-	info, err := s.disk.Lstat(dataPath)
+	info, err := d.Lstat(dataPath)
 	if decodeErr != nil || err != nil || info.Size() == 0 || info.Size() > record.Object.Size {
-		return
+		return nil
 	}
 	// The last byte is always received again, so that only an upload completes the write.
-	part := Part{Object: record.Object, LastValidEpoch: record.LastValidEpoch, Size: min(info.Size(), record.Object.Size-1), ReceivedAt: info.ModTime()}
+	part := Part{disk: d, Object: record.Object, LastValidEpoch: record.LastValidEpoch, Size: min(info.Size(), record.Object.Size-1), ReceivedAt: info.ModTime()}
 	if part.Size <= record.RestoredSize {
 		part.ReceivedAt = time.UnixMilli(record.RestoredUnixMilli)
 	}
 	part.path = newTemporaryPath()
-	err = errors.Join(s.disk.Rename(dataPath, part.path), s.disk.Rename(dataPath+partSuffix, part.path+partSuffix))
+	err = errors.Join(d.Rename(dataPath, part.path), d.Rename(dataPath+partSuffix, part.path+partSuffix))
 	if err == nil {
-		part.File, err = s.disk.Open(part.path)
+		part.File, err = d.Open(part.path)
 	}
 	if err != nil {
-		s.DeletePart(part)
-		return
+		part.Delete()
+		return nil
 	}
-	s.partPaths.Store(part.path, true)
-	s.parts = append(s.parts, part)
+	d.partPaths.Store(part.path, true)
+	return []Part{part}
 }
 
-// DeletePart deletes the files of part, which may be the zero value.
-func (s *Store) DeletePart(part Part) {
-	if part.path != "" {
-		s.partPaths.Delete(part.path)
-		_ = errors.Join(s.disk.Remove(part.path), s.disk.Remove(part.path+partSuffix)) // The next start finds what remains.
-	}
-}
-
-// measureParts returns the bytes that the files of s.partPaths have so far.
-func (s *Store) measureParts() (byteCount int64) {
-	for path := range s.partPaths.Range {
-		if info, err := s.disk.Lstat(path.(string)); err == nil {
+// measureParts returns the bytes that the files of d.partPaths have so far.
+func (d *disk) measureParts() (byteCount int64) {
+	for path := range d.partPaths.Range {
+		if info, err := d.Lstat(path.(string)); err == nil {
 			byteCount += info.Size()
 		}
 	}
 	return byteCount
 }
 
-// TakeParts returns the parts that [Open] found, once. The caller closes their files,
-// and passes each to [Batch.AddResumable] or [Store.DeletePart].
-func (s *Store) TakeParts() (parts []Part) {
-	parts, s.parts = s.parts, nil
-	return parts
+// Delete deletes the files of p, which may be the zero value.
+func (p Part) Delete() {
+	if p.path != "" {
+		p.disk.partPaths.Delete(p.path)
+		_ = errors.Join(p.disk.Remove(p.path), p.disk.Remove(p.path+partSuffix)) // The next start finds what remains.
+	}
 }

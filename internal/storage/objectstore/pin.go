@@ -61,10 +61,12 @@ type Pin struct {
 	entry *pinEntry
 	done  chan struct{}
 	err   error
+	// outageCount is that of the disks when the upload began.
+	outageCount uint64
 }
 
 func (s *Store) loadPins() error {
-	names, err := s.disk.List(pinsName)
+	names, err := s.home.List(pinsName)
 	s.pins.entries = make(map[string]*pinEntry, len(names))
 	for _, name := range names {
 		s.indexPin(s.recoverPin(name))
@@ -78,12 +80,12 @@ func (s *Store) indexPin(name string) {
 	if err != nil {
 		return
 	}
-	byteCount, _ := s.measureFile(formatPinPath(name)) // An unreadable file counts nothing.
+	byteCount, _ := s.home.measureFile(formatPinPath(name)) // An unreadable file counts nothing.
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
 	if s.pins.entries[name] == nil {
 		s.pins.entries[name] = &pinEntry{lastValidEpoch: epochs.LastValidEpoch, byteCount: byteCount, wasWritten: true, closedAt: time.Now(), isUndated: true}
-		s.space.storedBytes.Add(byteCount)
+		s.home.space.storedBytes.Add(byteCount)
 	}
 }
 
@@ -95,13 +97,13 @@ func (s *Store) recoverPin(name string) string {
 		return name
 	}
 	path := formatPinPath(name)
-	_, err := s.readRecord(path)
-	if errors.Is(err, ErrDamaged) && durable.ClassifyReadError(err) == durable.ReadDamaged && s.disk.Remove(path) == nil {
+	_, err := s.home.readRecord(path)
+	if errors.Is(err, ErrDamaged) && durable.ClassifyReadError(err) == durable.ReadDamaged && s.home.Remove(path) == nil {
 		return ""
 	}
-	writes := s.disk.NewWriter()
+	writes := s.home.NewWriter()
 	defer writes.Close()
-	if err == nil && writes.Sync(nil, path) == nil && s.disk.Rename(path, formatPinPath(finalName)) == nil {
+	if err == nil && writes.Sync(nil, path) == nil && s.home.Rename(path, formatPinPath(finalName)) == nil {
 		return finalName
 	}
 	return name
@@ -128,13 +130,13 @@ func (s *Store) Pin(uploadEpoch, lastValidEpoch uint64, ids []content.ID, condit
 	if entry == nil {
 		entry = &pinEntry{lastValidEpoch: lastValidEpoch, byteCount: roundToBlocks(int64(len(sealed)))}
 		s.pins.entries[name] = entry
-		s.space.storedBytes.Add(entry.byteCount)
+		s.home.space.storedBytes.Add(entry.byteCount)
 	}
 	entry.openCount++
 	entry.endedAt, entry.hasEnded = time.Time{}, false
 	s.pins.mutex.Unlock()
 
-	pin := &Pin{store: s, name: name, entry: entry, done: make(chan struct{})}
+	pin := &Pin{store: s, name: name, entry: entry, done: make(chan struct{}), outageCount: s.Disks.outageCount.Load()}
 	go func() {
 		defer close(pin.done)
 		defer s.pins.deletion.RUnlock()
@@ -146,11 +148,11 @@ func (s *Store) Pin(uploadEpoch, lastValidEpoch uint64, ids []content.ID, condit
 // writePin needs one sync round: the rename need not be durable, since recoverPin repeats it. A
 // file under a final name is therefore never torn, and a damaged one may have been acknowledged.
 func (s *Store) writePin(path string, data, sealed []byte) error {
-	stored, err := s.readRecord(path)
+	stored, err := s.home.readRecord(path)
 	if err != nil && !IsLost(err) {
 		return err
 	}
-	writes := s.disk.NewWriter()
+	writes := s.home.NewWriter()
 	defer writes.Close()
 	if err == nil && bytes.Equal(stored, data) {
 		return writes.Sync([]string{path}, path)
@@ -161,10 +163,10 @@ func (s *Store) writePin(path string, data, sealed []byte) error {
 		err = writes.Sync([]string{unsyncedPath})
 	}
 	if err == nil {
-		err = s.disk.Rename(unsyncedPath, path)
+		err = s.home.Rename(unsyncedPath, path)
 	}
 	if err != nil {
-		_ = s.disk.Remove(unsyncedPath) // Otherwise the next start recovers it.
+		_ = s.home.Remove(unsyncedPath) // Otherwise the next start recovers it.
 	}
 	return err
 }
@@ -231,12 +233,12 @@ func (s *Store) restoreUploadTime(name string, orphans []content.ID) (isRestored
 	if !isUndated || len(orphans) == 0 {
 		return false
 	}
-	newest, err := s.disk.Lstat(formatPinPath(name))
+	newest, err := s.home.Lstat(formatPinPath(name))
 	if err != nil {
 		return false
 	}
 	for _, id := range orphans {
-		if info, err := s.disk.Lstat(formatPath(objectsName, id)); err == nil && info.ModTime().After(newest.ModTime()) {
+		if _, info, err := search(s.Disks, objectsName, id, (*disk).Lstat); err == nil && info.ModTime().After(newest.ModTime()) {
 			newest = info
 		}
 	}
@@ -269,7 +271,7 @@ func (s *Store) PinCount() int {
 }
 
 func (s *Store) readPin(name string) ([]content.ID, error) {
-	data, err := s.readRecord(formatPinPath(name))
+	data, err := s.home.readRecord(formatPinPath(name))
 	if err != nil {
 		return nil, fmt.Errorf("read pin %s: %w", name, err)
 	}
@@ -362,11 +364,11 @@ func (s *Store) removePinLocked(name string) error {
 	if entry == nil || entry.openCount > 0 {
 		return nil
 	}
-	if err := s.disk.Remove(formatPinPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.home.Remove(formatPinPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("release pin: %w", err)
 	}
 	delete(s.pins.entries, name)
-	s.space.storedBytes.Add(-entry.byteCount)
+	s.home.space.storedBytes.Add(-entry.byteCount)
 	return nil
 }
 

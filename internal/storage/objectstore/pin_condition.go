@@ -40,7 +40,7 @@ func (s *Store) EndPins(gracePeriod time.Duration, hasEnded func(condition []byt
 			continue
 		}
 		if condition == nil {
-			data, err := s.readRecord(formatPinPath(name))
+			data, err := s.home.readRecord(formatPinPath(name))
 			if err != nil {
 				continue // The pin lasts until its epoch, and each deletion reports the error.
 			}

@@ -24,8 +24,8 @@ func MovePins(dataDirectory, targetDirectory string) error {
 func (s *Store) RestorePins(directory string) error {
 	s.pins.deletion.Lock()
 	defer s.pins.deletion.Unlock()
-	s.disk.NewWriter().MakeDirectory(pinsName)
-	names, err := movePinFiles(s.fileSystem, directory, s.home.FormatPath(pinsName))
+	s.home.NewWriter().MakeDirectory(pinsName)
+	names, err := movePinFiles(s.fileSystem, directory, s.directory.FormatPath(pinsName))
 	for _, name := range names {
 		s.indexPin(s.recoverPin(name))
 	}

@@ -51,19 +51,24 @@ func (s *Store) Open(object content.Object) (*Reader, error) {
 	return &Reader{store: s, object: object, file: file, wasOpen: wasOpen}, nil
 }
 
-func (s *Store) openObject(id content.ID) (backend.File, fs.FileInfo, error) {
-	file, err := s.disk.Open(formatPath(objectsName, id))
+func (s *Store) openObject(id content.ID, only *disk) (*disk, backend.File, fs.FileInfo, error) {
+	d, file, err := search(s.Disks, objectsName, id, func(d *disk, name string) (backend.File, error) {
+		if only != nil && d != only {
+			return nil, fs.ErrNotExist
+		}
+		return d.Open(name)
+	})
 	if err == nil {
 		var info fs.FileInfo
 		info, err = file.Stat()
 		if err == nil && info.Mode().IsRegular() {
-			return file, info, nil
+			return d, file, info, nil
 		} else if err == nil {
 			err = fmt.Errorf("mode=%s is not that of a regular file", info.Mode())
 		}
 		_ = file.Close() // Read-only.
 	}
-	return nil, nil, fmt.Errorf("open object %s: %w", id, s.classifyReadError(err))
+	return d, nil, nil, fmt.Errorf("open object %s: %w", id, d.classifyReadError(err))
 }
 
 // ReadAt implements [io.ReaderAt].
@@ -73,8 +78,7 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // File returns the descriptor, for sendfile. It is nil under a test's [backend.FileSystem].
 func (r *Reader) File() *os.File {
-	file, _ := r.file.File.(*os.File)
-	return file
+	return backend.GetOSFile(r.file.File)
 }
 
 // Tree returns the object's outboard tree. The first read opens its file or, for a small object,
@@ -123,7 +127,10 @@ func (r *treeReader) load() (tree io.ReaderAt, err error) {
 	case r.tree != nil:
 		return r.tree, nil
 	case r.object.Size > maxTreelessSize:
-		tree, err = r.store.disk.Open(formatPath(treesName, r.object.ID))
+		tree, err = r.file.disk.Open(formatPath(treesName, r.object.ID))
+		if errors.Is(err, fs.ErrNotExist) { // The object may have moved since it was opened.
+			_, tree, err = search(r.store.Disks, treesName, r.object.ID, (*disk).Open)
+		}
 	default:
 		tree, err = r.compute()
 	}

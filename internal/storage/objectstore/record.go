@@ -30,19 +30,6 @@ func unsealRecord(sealed []byte) ([]byte, error) {
 	return data, nil
 }
 
-func (s *Store) readRecord(path string) ([]byte, error) {
-	file, err := s.disk.Open(path)
-	if err != nil {
-		return nil, s.classifyReadError(err)
-	}
-	defer func() { _ = file.Close() }() // Read-only.
-	sealed, err := io.ReadAll(io.NewSectionReader(file, 0, maxRecordSize))
-	if err != nil {
-		return nil, s.classifyReadError(err)
-	}
-	return unsealRecord(sealed)
-}
-
 // retryRead is [durable.RetryRead] for a caller that discards a damaged record. It returns the last result of read.
 func retryRead[T any](read func(string) (T, error), name string) (result T, err error) {
 	_ = durable.RetryRead(func() error { // Its own error would not wrap ErrDamaged.
@@ -55,9 +42,9 @@ func retryRead[T any](read func(string) (T, error), name string) (result T, err 
 // LoadRecord returns what [Store.SaveRecord] saved under name. The error wraps [ErrNotFound] if
 // there is nothing, and [ErrDamaged] if the checksum fails.
 func (s *Store) LoadRecord(name string) ([]byte, error) {
-	data, err := retryRead(s.readRecord, name)
+	data, err := retryRead(s.home.readRecord, name)
 	if err != nil {
-		return nil, fmt.Errorf("load %s: %w", s.home.FormatPath(name), err)
+		return nil, fmt.Errorf("load %s: %w", s.directory.FormatPath(name), err)
 	}
 	return data, nil
 }
@@ -66,11 +53,11 @@ func (s *Store) LoadRecord(name string) ([]byte, error) {
 // It is exempt from the quota.
 func (s *Store) SaveRecord(name string, data []byte) error {
 	temporaryPath := newTemporaryPath()
-	writes := s.disk.NewWriter()
+	writes := s.home.NewWriter()
 	if err := writeFile(writes, temporaryPath, sealRecord(data)); err != nil {
 		writes.Close()
-		_ = s.disk.Remove(temporaryPath) // The next start deletes what remains.
-		return fmt.Errorf("save %s: %w", s.home.FormatPath(name), err)
+		_ = s.home.Remove(temporaryPath) // The next start deletes what remains.
+		return fmt.Errorf("save %s: %w", s.directory.FormatPath(name), err)
 	}
 	return s.publishFile(writes, temporaryPath, name)
 }
@@ -80,14 +67,27 @@ func (s *Store) publishFile(writes backend.Writer, temporaryPath, name string) e
 	defer writes.Close()
 	err := writes.Sync(nil)
 	if err == nil {
-		err = s.disk.Rename(temporaryPath, name)
+		err = s.home.Rename(temporaryPath, name)
 	}
 	if err == nil {
 		err = writes.Sync([]string{name})
 	}
 	if err != nil {
-		_ = s.disk.Remove(temporaryPath) // The next start deletes what remains.
-		return fmt.Errorf("save %s: %w", s.home.FormatPath(name), err)
+		_ = s.home.Remove(temporaryPath) // The next start deletes what remains.
+		return fmt.Errorf("save %s: %w", s.directory.FormatPath(name), err)
 	}
 	return nil
+}
+
+func (d *disk) readRecord(path string) ([]byte, error) {
+	file, err := d.Open(path)
+	if err != nil {
+		return nil, d.classifyReadError(err)
+	}
+	defer func() { _ = file.Close() }() // Read-only.
+	sealed, err := io.ReadAll(io.NewSectionReader(file, 0, maxRecordSize))
+	if err != nil {
+		return nil, d.classifyReadError(err)
+	}
+	return unsealRecord(sealed)
 }

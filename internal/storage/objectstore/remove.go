@@ -96,7 +96,7 @@ var fileKinds = []string{objectsName, treesName, quarantineName}
 
 func (s *Store) hasAnyFile(id content.ID) (hasFile bool, firstErr error) {
 	for _, kind := range fileKinds {
-		if _, err := s.disk.Lstat(formatPath(kind, id)); err == nil {
+		if _, _, err := search(s.Disks, kind, id, (*disk).Lstat); err == nil {
 			return true, nil
 		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 			firstErr = cmp.Or(firstErr, err)
@@ -105,11 +105,15 @@ func (s *Store) hasAnyFile(id content.ID) (hasFile bool, firstErr error) {
 	return false, firstErr
 }
 
-func (s *Store) removeFiles(id content.ID) (err error) {
+func (s *Store) removeFiles(id content.ID) error {
 	s.prefixLocks[id[0]].Lock()
 	defer s.prefixLocks[id[0]].Unlock()
-	for _, kind := range fileKinds {
-		err = errors.Join(err, s.unlink(kind, id))
-	}
-	return err
+	return s.Disks.visitOnline(func(d *disk) (err error) {
+		for _, kind := range fileKinds {
+			if !d.lacksPrefix[id[0]].Load() {
+				err = errors.Join(err, d.unlink(kind, id))
+			}
+		}
+		return err
+	})
 }

@@ -1,9 +1,9 @@
 package objectstore
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -41,10 +41,9 @@ func measureVolume(disk backend.Backend) (backend.Space, error) {
 	return volume, err
 }
 
-// space counts bytes without reading the object directories.
+// space counts the bytes of one disk, without reading the object directories.
 type space struct {
 	quotaBytes    int64
-	evict         func(requiredBytes int64)
 	cache         atomic.Pointer[Cache]
 	prefixBytes   [PrefixCount]atomic.Int64
 	storedBytes   atomic.Int64 // The sum of prefixBytes, and the pins.
@@ -55,6 +54,8 @@ type space struct {
 	mutex sync.Mutex
 	// diskLimitBytes is the value of storedBytes at which the volume reaches its reserve.
 	diskLimitBytes int64
+	// capacityBytes is what the quota and the volume, less its reserve, would allow if it were empty.
+	capacityBytes int64
 }
 
 // Usage is the store's space, in bytes, with files rounded up to whole blocks.
@@ -65,7 +66,12 @@ type Usage struct {
 	QuotaBytes int64 `json:"quota_bytes"`
 	// AvailableBytes is what the quota and the volume, less its reserve, still allow. It includes the space of the [Cache].
 	AvailableBytes int64 `json:"available_bytes"`
+	// FragmentedBytes is the part of AvailableBytes outside the disk with the most, which no single object can use.
+	FragmentedBytes int64 `json:"-"`
 }
+
+// GetMaxObjectBytes returns the largest footprint that fits on one disk.
+func (u Usage) GetMaxObjectBytes() int64 { return u.AvailableBytes - u.FragmentedBytes }
 
 func roundToBlocks(size int64) int64 { return max(1, (size+blockSize-1)/blockSize) * blockSize }
 
@@ -75,30 +81,6 @@ func Footprint(size int64) int64 {
 		return roundToBlocks(size) + roundToBlocks(content.TreeSize(size))
 	}
 	return roundToBlocks(size)
-}
-
-// RefreshSpace measures the volume's free space, which other programs change too.
-func (s *Store) RefreshSpace() error {
-	storedBytes := s.space.storedBytes.Load()
-	cacheBytes, partBytes := s.space.getCacheBytes(), s.measureParts()
-	volume, err := measureVolume(s.disk)
-	if err != nil {
-		return err
-	}
-	cacheBytes = min(cacheBytes, s.space.getCacheBytes()) // Bytes that it has just freed must not count twice.
-	partBytes = min(partBytes, s.measureParts())          // The reservations include these bytes.
-	s.space.isLowOnInodes.Store(volume.TotalInodeCount > 0 && volume.FreeInodeCount < maxReserveInodeCount+maxPendingInodeCount)
-	s.space.mutex.Lock()
-	defer s.space.mutex.Unlock()
-	s.space.diskLimitBytes = storedBytes + cacheBytes + partBytes + volume.AvailableBytes - computeReserveBytes(volume.TotalBytes)
-	return nil
-}
-
-// Usage returns the space as of the last [Store.RefreshSpace]. It does no I/O.
-func (s *Store) Usage() Usage {
-	s.space.mutex.Lock()
-	defer s.space.mutex.Unlock()
-	return s.space.computeUsage()
 }
 
 func (s *space) computeUsage() Usage {
@@ -119,7 +101,7 @@ type Cache interface {
 }
 
 // SetCache makes the space of cache available to objects.
-func (s *Store) SetCache(cache Cache) { s.space.cache.Store(&cache) }
+func (s *Store) SetCache(cache Cache) { s.home.space.cache.Store(&cache) }
 
 func (s *space) getCacheBytes() int64 {
 	if cache := s.cache.Load(); cache != nil {
@@ -130,63 +112,35 @@ func (s *space) getCacheBytes() int64 {
 
 // ShrinkCache makes the cache fit the available space.
 func (s *Store) ShrinkCache() {
-	if availableBytes := s.Usage().AvailableBytes; s.space.getCacheBytes() > availableBytes {
-		(*s.space.cache.Load()).Shrink(availableBytes)
+	if availableBytes := s.GetSpareBytes(); s.home.space.getCacheBytes() > availableBytes {
+		(*s.home.space.cache.Load()).Shrink(availableBytes)
 	}
 }
 
 // HasSpareInodes reports whether twice the reserve of inodes is free. Optional files leave that, so that they do not make the server full.
 func (s *Store) HasSpareInodes() bool {
-	freeCount, totalCount := s.fileSystem.CountInodes(s.home.FormatPath(""))
+	freeCount, totalCount := s.fileSystem.CountInodes(s.directory.FormatPath(""))
 	return !isInodeReserveReached(freeCount/2, totalCount)
 }
 
 // CheckReserve returns an error that wraps [ErrFull] unless the volume has byteCount and one block beyond its reserve, and spare inodes.
 // It precedes the writes that reserveObject does not count.
 func (s *Store) CheckReserve(byteCount int64) error {
-	if s.space.getCacheBytes() > 0 && !s.HasSpareInodes() { // The cache grows to the same limit.
-		(*s.space.cache.Load()).Shrink(0)
+	if s.home.space.getCacheBytes() > 0 && !s.HasSpareInodes() { // The cache grows to the same limit.
+		(*s.home.space.cache.Load()).Shrink(0)
 	}
-	if err := s.RefreshSpace(); err != nil {
+	if err := s.home.refreshSpace(); err != nil {
 		return err
 	}
 	hasSpareInodes := s.HasSpareInodes()
-	s.space.mutex.Lock()
-	defer s.space.mutex.Unlock()
-	availableBytes := s.space.diskLimitBytes - s.space.computeUsage().UsedBytes
+	s.home.space.mutex.Lock()
+	defer s.home.space.mutex.Unlock()
+	availableBytes := s.home.space.diskLimitBytes - s.home.space.computeUsage().UsedBytes
 	if availableBytes < byteCount+blockSize || !hasSpareInodes {
 		return fmt.Errorf("%w: the volume is at its reserve, with requiredBytes=%d, availableBytes=%d and hasSpareInodes=%t",
 			ErrFull, byteCount+blockSize, max(0, availableBytes), hasSpareInodes)
 	}
 	return nil
-}
-
-// reserveObject reserves the space of object. Near the reserve of inodes it also counts those, after
-// it has created the directories that a commit would, so that each writer exceeds the reserve by at most one object.
-func (s *Store) reserveObject(writes backend.Writer, object content.Object) error {
-	if !s.space.isLowOnInodes.Load() {
-		return s.reserve(Footprint(object.Size))
-	}
-	if volume, _ := measureVolume(s.disk); volume.AvailableBytes == 0 {
-		_ = s.RefreshSpace() // It finds no space available. The write reports a disk error.
-	} else {
-		writes.MakeDirectory(formatPrefixPath(objectsName, object.ID[0]))
-		if HasStoredTree(object.Size) {
-			writes.MakeDirectory(formatPrefixPath(treesName, object.ID[0]))
-		}
-	}
-	return s.reserve(Footprint(object.Size))
-}
-
-// reserve takes byteCount from the available space, and from surplus copies if that is too small.
-func (s *Store) reserve(byteCount int64) error {
-	err := s.space.tryReserve(byteCount)
-	if err != nil && s.space.evict != nil {
-		s.space.evict(byteCount)
-		err = s.space.tryReserve(byteCount)
-	}
-	s.ShrinkCache()
-	return err
 }
 
 func (s *space) tryReserve(byteCount int64) error {
@@ -204,77 +158,44 @@ func (s *space) add(prefix byte, byteCount int64) {
 	s.storedBytes.Add(byteCount)
 }
 
-// measureFile returns what the file at path counts against the quota. A link counts nothing.
-func (s *Store) measureFile(path string) (byteCount int64, err error) {
-	info, err := s.disk.Lstat(path)
-	if err != nil || !info.Mode().IsRegular() {
-		return 0, err
-	}
-	return roundToBlocks(info.Size()), nil
-}
-
-// replace renames a file of this size over newPath. The caller holds the prefix lock of id.
-func (s *Store) replace(id content.ID, oldPath, newPath string, size int64) error {
-	s.openFiles.remove(id)
-	replacedBytes, _ := s.measureFile(newPath) // Usually absent.
-	if err := s.disk.Rename(oldPath, newPath); err != nil {
+// refreshSpace measures the volume's free space, which other programs change too.
+func (d *disk) refreshSpace() error {
+	storedBytes := d.space.storedBytes.Load()
+	cacheBytes, partBytes := d.space.getCacheBytes(), d.measureParts()
+	volume, err := measureVolume(d)
+	if err != nil {
 		return err
 	}
-	s.space.add(id[0], roundToBlocks(size)-replacedBytes)
+	cacheBytes = min(cacheBytes, d.space.getCacheBytes()) // Bytes that it has just freed must not count twice.
+	partBytes = min(partBytes, d.measureParts())          // The reservations include these bytes.
+	d.space.isLowOnInodes.Store(volume.TotalInodeCount > 0 && volume.FreeInodeCount < maxReserveInodeCount+maxPendingInodeCount)
+	d.space.mutex.Lock()
+	defer d.space.mutex.Unlock()
+	d.space.diskLimitBytes = storedBytes + cacheBytes + partBytes + volume.AvailableBytes - computeReserveBytes(volume.TotalBytes)
+	d.space.capacityBytes = min(volume.TotalBytes-computeReserveBytes(volume.TotalBytes), cmp.Or(d.space.quotaBytes, math.MaxInt64))
 	return nil
 }
 
-// unlink removes one file of id, if it exists. The caller holds the prefix lock of id.
-func (s *Store) unlink(kind string, id content.ID) error {
-	s.openFiles.remove(id) // An open descriptor would retain the disk space.
-	path := formatPath(kind, id)
-	byteCount, err := s.measureFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := s.disk.Remove(path); err != nil {
-		return err
-	}
-	s.space.add(id[0], -byteCount)
-	return nil
+func (s *space) getUsage() (usage Usage, capacityBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.computeUsage(), s.capacityBytes
 }
 
-// Recount corrects the usage of one prefix from its directories. Counters drift when the process
-// crashes before they are saved, and when another program deletes files.
-func (s *Store) Recount(prefix byte) error {
-	s.prefixLocks[prefix].Lock()
-	defer s.prefixLocks[prefix].Unlock()
-	var totalBytes int64
-	for _, kind := range fileKinds {
-		ids, err := s.listIDs(kind, prefix)
-		if err != nil {
-			return fmt.Errorf("count stored bytes: %w", err)
-		}
-		for _, id := range ids {
-			byteCount, _ := s.measureFile(formatPath(kind, id)) // An unreadable file counts nothing.
-			totalBytes += byteCount
+// reserveObject reserves the space of object. Near the reserve of inodes it also counts those, after
+// it has created the directories that a commit would, so that each writer exceeds the reserve by at most one object.
+func (d *disk) reserveObject(object content.Object) error {
+	if !d.space.isLowOnInodes.Load() {
+		return d.space.tryReserve(Footprint(object.Size))
+	}
+	if volume, _ := measureVolume(d); volume.AvailableBytes == 0 {
+		_ = d.refreshSpace() // It finds no space available. The write reports a disk error.
+	} else {
+		writes := d.NewWriter()
+		writes.MakeDirectory(formatPrefixPath(objectsName, object.ID[0]))
+		if HasStoredTree(object.Size) {
+			writes.MakeDirectory(formatPrefixPath(treesName, object.ID[0]))
 		}
 	}
-	s.space.add(prefix, totalBytes-s.space.prefixBytes[prefix].Load())
-	return s.RefreshSpace()
-}
-
-// Counters is the stored bytes of each prefix. The store's owner saves it, so that a start needs
-// no [Store.Recount].
-type Counters [PrefixCount]int64
-
-// Counters returns the current counters.
-func (s *Store) Counters() (counters Counters) {
-	for prefix := range counters {
-		counters[prefix] = s.space.prefixBytes[prefix].Load()
-	}
-	return counters
-}
-
-// RestoreCounters sets the counters of a store that has not been written to yet.
-func (s *Store) RestoreCounters(counters Counters) error {
-	for prefix, byteCount := range counters {
-		s.space.add(byte(prefix), byteCount)
-	}
-	return s.RefreshSpace()
+	return d.space.tryReserve(Footprint(object.Size))
 }

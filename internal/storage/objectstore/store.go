@@ -12,17 +12,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
@@ -56,21 +54,24 @@ var temporaryNumber atomic.Uint64
 
 // Options configures a [Store]. The zero value uses the whole real disk, less a reserve.
 type Options struct {
-	// QuotaBytes bounds objects, trees, pins, quarantined and temporary files; 0 is no bound.
+	// QuotaBytes bounds the objects, trees, pins, quarantined and temporary files of the data directory; 0 is no bound.
 	QuotaBytes int64
 	// FileSystem replaces the real disk in tests.
 	FileSystem backend.FileSystem
 	// Evict, if set, is called before a write fails with [ErrFull], and tries to make requiredBytes available.
 	Evict func(requiredBytes int64)
+	Disks DiskOptions
 }
 
-// Store is an object directory. It is safe for concurrent use by one process.
+// Store keeps objects in a data directory and on further disks. It is safe for concurrent use by one process.
 type Store struct {
-	disk backend.Backend
-	// home is disk, with its links. fileSystem reads the adopted trees.
-	home       *backend.Directory
+	// Disks has home, the data directory, and the further disks.
+	Disks *DiskSet
+	home  *disk
+	// directory is the backend of home, with its links. fileSystem reads the adopted trees.
+	directory  *backend.Directory
 	fileSystem backend.FileSystem
-	space      space
+	evict      func(requiredBytes int64)
 	openFiles  *openFileCache
 
 	// prefixLocks order the renames and removals in one prefix with its usage counter.
@@ -83,8 +84,6 @@ type Store struct {
 	pins      pinTable
 	// parts is the result of [Store.TakeParts].
 	parts []Part
-	// partPaths has the temporary file of each [Part] and resumable write.
-	partPaths sync.Map
 	// hasEverAdopted means that this directory, or the one that it was copied from, may have had links.
 	hasEverAdopted atomic.Bool
 	// freed and withdrawnVersions, the files that have added to it, belong to the running call of [Store.Adopt].
@@ -96,40 +95,37 @@ type Store struct {
 // process, except those of [Store.TakeParts]. It does not read the object directories and creates no file, so it works on a full disk.
 func Open(directory string, options Options) (*Store, error) {
 	fileSystem := cmp.Or(options.FileSystem, backend.OS)
-	home := backend.NewDirectory(fileSystem, directory)
-	store := &Store{disk: home, home: home, fileSystem: fileSystem, openFiles: newOpenFileCache()}
-	store.space.quotaBytes, store.space.evict = options.QuotaBytes, options.Evict
-	if err := store.disk.CheckMounted(); err != nil {
+	store := &Store{directory: backend.NewDirectory(fileSystem, directory), fileSystem: fileSystem, evict: options.Evict, openFiles: newOpenFileCache()}
+	store.home = &disk{Backend: store.directory, directory: filepath.Clean(directory), openFiles: store.openFiles}
+	store.home.space.quotaBytes = options.QuotaBytes
+	err := store.home.CheckMounted()
+	if err != nil {
 		return nil, err
 	}
-	names, err := store.disk.List(temporaryName)
+	store.parts, err = store.home.loadParts()
+	if err == nil {
+		err = store.loadPins()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open object store: %w", err)
 	}
-	names = slices.DeleteFunc(names, func(name string) bool {
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, partSuffix), 10, 64)
-		if current := temporaryNumber.Load(); err == nil && number > current {
-			temporaryNumber.Add(number - current)
-		}
-		return err != nil // The name is not from newTemporaryPath.
-	})
-	slices.Sort(names) // Each temporary file precedes its record.
-	for _, name := range names {
-		if _, hasRecord := slices.BinarySearch(names, name+partSuffix); hasRecord {
-			store.loadPart(path.Join(temporaryName, name))
-		}
-		_ = store.disk.Remove(path.Join(temporaryName, name)) // A read-only disk still serves.
-	}
-	if err := store.loadPins(); err != nil {
-		return nil, fmt.Errorf("open object store: %w", err)
-	}
-	_, err = store.disk.Lstat(adoptedRootsName)
+	_, err = store.home.Lstat(adoptedRootsName)
 	store.hasEverAdopted.Store(!errors.Is(err, fs.ErrNotExist))
-	return store, store.RefreshSpace()
+	if err := store.home.refreshSpace(); err != nil {
+		return nil, err
+	}
+	store.Disks = newDiskSet(store.home, fileSystem, options.Disks)
+	store.parts = append(store.parts, store.Disks.attachAll()...)
+	return store, nil
 }
 
-// FormatObjectPath returns the file in which the store in directory keeps the object id.
-func FormatObjectPath(directory string, id content.ID) string {
+// FormatObjectPath returns the file in which the store in directory keeps the object id, unless one of disks has it.
+func FormatObjectPath(directory string, id content.ID, disks ...string) string {
+	for _, disk := range disks {
+		if _, err := os.Stat(FormatObjectPath(disk, id)); err == nil {
+			return FormatObjectPath(disk, id)
+		}
+	}
 	return filepath.Join(directory, formatPath(objectsName, id))
 }
 
@@ -147,31 +143,31 @@ func newTemporaryPath() string {
 	return path.Join(temporaryName, strconv.FormatUint(temporaryNumber.Add(1), 10))
 }
 
-// classifyReadError tells a fault of the file from a condition that passes by itself. The
-// result wraps [ErrNotFound] or [ErrDamaged] only in the first case. A file that the system refuses
-// is as unusable as a damaged one, and quarantine keeps it for [Store.Restore].
-func (s *Store) classifyReadError(err error) error {
-	if durable.ClassifyReadError(err) == durable.ReadPostponed {
-		return err
-	}
-	if mountErr := s.disk.CheckMounted(); mountErr != nil {
-		return mountErr
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return ErrNotFound
-	}
-	return fmt.Errorf("%w: %w", ErrDamaged, err)
-}
-
 // IsLost reports whether err means that the store has no usable copy of an object.
 func IsLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) }
+
+// CheckAccess returns the error of the first directory of the store in which this process may not create a file.
+func (s *Store) CheckAccess() error {
+	return s.directory.CheckAccess(append(listObjectDirectories(), pinsName))
+}
+
+func listObjectDirectories() []string {
+	directories := []string{temporaryName}
+	for _, kind := range fileKinds {
+		directories = append(directories, kind)
+		for prefix := range PrefixCount {
+			directories = append(directories, formatPrefixPath(kind, byte(prefix)))
+		}
+	}
+	return directories
+}
 
 // Has reports whether a file of the object's size has its name. It reads no content. An error
 // means that the answer is unknown for now.
 func (s *Store) Has(object content.Object) (bool, error) {
-	info, err := s.disk.Stat(formatPath(objectsName, object.ID))
+	d, info, err := search(s.Disks, objectsName, object.ID, (*disk).Stat)
 	if err != nil {
-		err = s.classifyReadError(err)
+		err = d.classifyReadError(err)
 		if !IsLost(err) {
 			return false, err
 		}
@@ -183,13 +179,13 @@ func (s *Store) Has(object content.Object) (bool, error) {
 
 // IsAbsent reports whether nothing has the name of id, not even a file of the wrong size.
 func (s *Store) IsAbsent(id content.ID) bool {
-	_, err := s.disk.Stat(formatPath(objectsName, id))
+	_, _, err := search(s.Disks, objectsName, id, (*disk).Stat)
 	return errors.Is(err, fs.ErrNotExist)
 }
 
 // IsTreeAbsent reports whether no tree of id is stored, as for every small object.
 func (s *Store) IsTreeAbsent(id content.ID) bool {
-	_, err := s.disk.Lstat(formatPath(treesName, id))
+	_, _, err := search(s.Disks, treesName, id, (*disk).Lstat)
 	return errors.Is(err, fs.ErrNotExist)
 }
 
@@ -197,37 +193,15 @@ func (s *Store) IsTreeAbsent(id content.ID) bool {
 // It changes when any program adds, removes or replaces an object's file.
 func (s *Store) Fingerprint() signing.Hash {
 	var times []byte
-	for prefix := range PrefixCount {
-		if info, err := s.disk.Stat(formatPrefixPath(objectsName, byte(prefix))); err == nil {
-			times = binary.BigEndian.AppendUint64(append(times, byte(prefix)), uint64(info.ModTime().UnixNano()))
+	for _, d := range s.Disks.listOnline() {
+		for prefix := range PrefixCount {
+			if info, err := d.Stat(formatPrefixPath(objectsName, byte(prefix))); err == nil {
+				times = binary.BigEndian.AppendUint64(append(times, byte(prefix)), uint64(info.ModTime().UnixNano()))
+			}
 		}
 	}
 	return signing.HashBytes("object-directories/1", times)
 }
 
 // List returns the IDs of the stored objects that start with prefix, in ascending order.
-func (s *Store) List(prefix byte) ([]content.ID, error) { return s.listIDs(objectsName, prefix) }
-
-func (s *Store) listIDs(kind string, prefix byte) ([]content.ID, error) {
-	names, err := s.disk.List(formatPrefixPath(kind, prefix))
-	slices.Sort(names)
-	ids := make([]content.ID, 0, len(names))
-	for _, name := range names {
-		if id, err := signing.ParseHash(name); err == nil && id[0] == prefix {
-			ids = append(ids, id)
-		}
-	}
-	return ids, err
-}
-
-// CheckAccess returns the error of the first directory of the store in which this process may not create a file.
-func (s *Store) CheckAccess() error {
-	directories := []string{pinsName, temporaryName}
-	for _, kind := range fileKinds {
-		directories = append(directories, kind)
-		for prefix := range PrefixCount {
-			directories = append(directories, formatPrefixPath(kind, byte(prefix)))
-		}
-	}
-	return s.home.CheckAccess(directories)
-}
+func (s *Store) List(prefix byte) ([]content.ID, error) { return s.Disks.listIDs(objectsName, prefix) }

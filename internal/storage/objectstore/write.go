@@ -47,7 +47,7 @@ func writeSmall(writes backend.Writer, staged stagedObject, source io.Reader) er
 	} else if err != nil {
 		return err
 	}
-	if err := compareObjects(content.DescribeBytes(data), staged.object); err != nil {
+	if err := staged.compare(content.DescribeBytes(data)); err != nil {
 		return err
 	}
 	return writeFile(writes, staged.dataPath, data)
@@ -68,7 +68,14 @@ func writeLarge(writes backend.Writer, staged stagedObject, source io.Reader) er
 			if err != nil {
 				return err
 			}
-			return compareObjects(content.Object{ID: id, SHA256: [32]byte(sha256Hash.Sum(nil)), Size: staged.object.Size}, staged.object)
+			return staged.compare(content.Object{ID: id, SHA256: [32]byte(sha256Hash.Sum(nil)), Size: staged.object.Size})
 		})
 	})
+}
+
+func (o stagedObject) compare(actual content.Object) error {
+	if o.source != nil {
+		o.object.SHA256 = actual.SHA256
+	}
+	return compareObjects(actual, o.object)
 }

@@ -1,0 +1,127 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+)
+
+// attachAll attaches the disks at a start, and returns their parts. Only a missing disk counts as a change.
+func (set *DiskSet) attachAll() (parts []Part) {
+	var group sync.WaitGroup
+	for directory, slot := range set.slots {
+		group.Go(func() {
+			d, found, err := set.openDisk(directory, slot)
+			set.mutex.Lock()
+			defer set.mutex.Unlock()
+			slot.disk, slot.err, parts = d, err, append(parts, found...)
+			if err != nil {
+				set.markChangedLocked(nil)
+				set.options.Logger.Error("disk is offline; its files will be fetched again", "directory", directory, "error", err)
+			}
+			set.publishLocked()
+		})
+	}
+	group.Wait()
+	return parts
+}
+
+// openDisk lists no directory of a prefix.
+func (set *DiskSet) openDisk(directory string, slot *diskSlot) (*disk, []Part, error) {
+	slot.backend = backend.NewRemovable(set.fileSystem, directory, set.options.Marker, set.options.Timeout)
+	d := &disk{Backend: slot.backend, directory: directory, removable: slot.backend, openFiles: set.home.openFiles}
+	if err := d.removable.Probe(); err != nil {
+		return nil, nil, err
+	}
+	var names []string
+	for _, kind := range fileKinds {
+		listed, err := d.List(kind)
+		if err != nil {
+			return nil, nil, err
+		}
+		names = append(names, listed...)
+	}
+	for prefix := range d.lacksPrefix {
+		d.lacksPrefix[prefix].Store(!slices.Contains(names, fmt.Sprintf("%02x", prefix)))
+	}
+	d.probeWrites()
+	parts, err := d.loadParts()
+	if err := errors.Join(err, d.refreshSpace()); err != nil {
+		return nil, nil, err
+	}
+	return d, parts, nil
+}
+
+// probeWrites sets writeErr, and reports whether the disk has started or stopped taking writes.
+func (d *disk) probeWrites() (isChanged bool) {
+	err := d.removable.ProbeWrites(listObjectDirectories())
+	if err == nil {
+		return d.writeErr.Swap(nil) != nil
+	}
+	return durable.ClassifyReadError(err) != durable.ReadPostponed && d.writeErr.Swap(&err) == nil
+}
+
+// Run probes each further disk, independently of the others, until ctx ends.
+func (set *DiskSet) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for wakeup.Sleep(ctx, set.options.Timeout/probesPerTimeout) == nil {
+		set.mutex.Lock()
+		for directory, slot := range set.slots {
+			if d := slot.disk; !slot.isProbing && time.Now().After(slot.nextProbeAt) {
+				slot.isProbing = true
+				group.Go(func() { set.probe(directory, slot, d) })
+			}
+		}
+		set.mutex.Unlock()
+	}
+}
+
+// probe takes the disk of slot, or nil.
+func (set *DiskSet) probe(directory string, slot *diskSlot, d *disk) {
+	var isChanged bool
+	var err error
+	switch {
+	case d != nil:
+		if d.removable.Probe() == nil && (d.removable.TakeFault() || d.writeErr.Load() != nil) {
+			isChanged = d.probeWrites()
+		}
+		err = d.removable.Err()
+	case slot.backend == nil || !slot.backend.IsBusy(): // A blocked rename or removal could undo a new write.
+		var parts []Part
+		d, parts, err = set.openDisk(directory, slot)
+		for _, part := range parts {
+			_ = part.File.Close() // Read-only.
+			part.Delete()
+		}
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	slot.isProbing = false
+	switch logger := set.options.Logger.With("directory", directory); {
+	case set.slots[directory] != slot:
+		return
+	case err != nil && slot.disk == nil:
+		slot.err = err
+		return
+	case err != nil:
+		logger.Error("disk is offline; its files will be fetched again", "error", err)
+		set.detachLocked(slot, err)
+	case d != slot.disk:
+		logger.Info("disk is online")
+		slot.disk, slot.err = d, nil
+		set.markChangedLocked(d)
+	case isChanged:
+		logger.Warn("disk has started or stopped taking writes", "read_only", d.writeErr.Load() != nil)
+	default:
+		return
+	}
+	set.publishLocked()
+}
