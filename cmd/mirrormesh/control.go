@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,18 +38,29 @@ type localServer struct {
 func attachLocalServer(command *cobra.Command, run func(*cobra.Command, *localServer, []string) error) *cobra.Command {
 	server := new(localServer)
 	registerConfigFlag(command, &server.configFile)
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		server.config, err = config.Load(server.configFile)
-		if err != nil {
-			return err
-		}
-		server.key, err = trustfile.LoadKey(server.config.KeyFile)
-		if err != nil {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := server.load(); err != nil {
 			return err
 		}
 		return run(command, server, arguments)
 	}
 	return command
+}
+
+// load reads configFile and the server's key.
+func (s *localServer) load() (err error) {
+	s.config, err = config.Load(s.configFile)
+	if err == nil {
+		s.key, err = trustfile.LoadKey(s.config.KeyFile)
+	}
+	return err
+}
+
+// supplyArchiveFile makes the server's archive file the default.
+func (s *localServer) supplyArchiveFile(global *globalOptions) {
+	if global.archiveFile == "" && os.Getenv(archiveVariable) == "" {
+		global.archiveFile = s.config.ArchiveFile
+	}
 }
 
 // controlClient ignores proxy variables: the token must not leave the machine.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -45,10 +44,10 @@ has later changes: run the command there too. Review --dry-run first, since form
 		options.FetchPlan = func(ctx context.Context, choices, plan any) error {
 			return server.send(ctx, http.MethodPost, node.ControlRecoverMergeRoute, textfile.EncodeJSON(choices), plan)
 		}
-		options.FindLocalCopy = func(id client.Hash) string { return objectstore.FormatObjectPath(server.config.DataDirectory, id) }
-		if global.archiveFile == "" && os.Getenv(archiveVariable) == "" {
-			global.archiveFile = server.config.ArchiveFile
+		options.FindLocalCopy = func(id client.Hash) string {
+			return objectstore.FormatObjectPath(server.config.DataDirectory, id, server.config.Storage.Disks...)
 		}
+		server.supplyArchiveFile(global)
 		return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 			result, err := archive.NewPublisher(key).MergeAbandonedHistories(command.Context(), options)
 			if err != nil && len(result.Missing)+len(result.Undecided) == 0 {

@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 // maxPrintedShardCount bounds the shards at risk in the text form of the status.
@@ -16,7 +18,8 @@ const maxPrintedShardCount = 10
 func init() { registerCommand(newStatusCommand) }
 
 func newStatusCommand(global *globalOptions) *cobra.Command {
-	return &cobra.Command{
+	var server localServer
+	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the epoch, the quorum margin, the files at risk and their repair",
 		Long: `Show the epoch, the quorum margin, the files at risk and their repair.
@@ -27,19 +30,37 @@ The epoch is verified. The rest is the report of one server: choose it with
   mirrormesh status --json --server https://mirror.example.org`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			var local node.ControlStatus
+			if server.configFile != "" {
+				err := server.load()
+				if err == nil {
+					local, err = server.fetchStatus(command.Context())
+				}
+				if err != nil {
+					return err
+				}
+				server.supplyArchiveFile(global)
+			}
 			return global.runWithClient(io.Discard, func(archive *client.Client) error {
 				status, err := archive.FetchStatus(command.Context())
 				if err != nil {
 					return err
 				}
-				return global.printResult(command, status, func(output io.Writer) {
+				result := struct {
+					client.Status
+					Disks []objectstore.DiskStatus `json:"disks,omitempty"`
+				}{status, local.Disks}
+				return global.printResult(command, result, func(output io.Writer) {
 					printEpochStatus(output, status)
 					printRepairStatus(output, status)
 					printLine(output, "Reported by\t%s (%s)", escapeText(status.Server.Name), escapeText(status.Server.PublicURL))
+					printDiskRows(output, "Local disk\t", local.Disks)
 				})
 			})
 		},
 	}
+	command.Flags().StringVar(&server.configFile, "config", "", "also show the disks of the server on this machine, with this configuration `FILE`")
+	return command
 }
 
 func printEpochStatus(output io.Writer, status client.Status) {

@@ -60,6 +60,7 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 		return append(results, newResult("server", Failed, "%v. Start it, or read its log.", err))
 	}
 	results = append(results, checkNodeStatus(status), checkDisk(status), checkClock(status))
+	results = append(results, checkEachDisk(status)...)
 	if status.HistoryError != "" {
 		results = append(results, newResult("history", Failed, "The server refuses changes: %s.", status.HistoryError))
 	}
@@ -127,7 +128,7 @@ func checkDisk(status node.ControlStatus) Result {
 		return newResult("disk", Warning, "%s The server is draining and takes no new files. 'mirrormesh drain --cancel' ends that.", usage)
 	}
 	if status.IsFull {
-		return newResult("disk", Warning, "%s The server is full and takes no new files. Raise storage.quota or free space.", usage)
+		return newResult("disk", Warning, "%s The server is full and takes no new files. Raise storage.quota, free space, or run 'mirrormesh disk add'.", usage)
 	}
 	return newResult("disk", Passed, "%s", usage)
 }

@@ -2,4 +2,4 @@
 
 package doctor
 
-func isMountPoint(string) bool { return false }
+func findDevice(string) (device uint64, found bool) { return 0, false }

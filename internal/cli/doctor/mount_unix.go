@@ -4,8 +4,9 @@ package doctor
 
 import "syscall"
 
-// isMountPoint reports whether directory is on another device than its parent.
-func isMountPoint(directory string) bool {
-	var own, parent syscall.Stat_t
-	return syscall.Stat(directory, &own) == nil && syscall.Stat(directory+"/..", &parent) == nil && own.Dev != parent.Dev
+// findDevice returns the device of the volume that holds path.
+func findDevice(path string) (device uint64, found bool) {
+	var info syscall.Stat_t
+	err := syscall.Stat(path, &info)
+	return uint64(info.Dev), err == nil //nolint:unconvert // Its type depends on the system.
 }

@@ -62,10 +62,17 @@ type Admin struct {
 
 // Storage configures the object store.
 type Storage struct {
-	Quota                 ByteSize `toml:"quota" comment:"The most that objects and temporary files may occupy, such as '4 TB'; '0' is the whole disk less a reserve."`
+	Quota                 ByteSize `toml:"quota" comment:"The most that objects and temporary files may occupy in data_directory, such as '4 TB'; '0' is the whole disk less a reserve."`
 	ReceiveBytesPerSecond ByteSize `toml:"receive_bytes_per_second" comment:"A cap on the files received by repair, upload and cache together, such as '10 MB'; '0' is no cap."`
 	ScrubBytesPerSecond   ByteSize `toml:"scrub_bytes_per_second" comment:"The read rate of the background check of every object."`
 	AdoptDirectories      []string `toml:"adopt_directories" comment:"Existing trees to serve from without copying. They are never modified."`
+	Disks                 []string `toml:"disks" comment:"Directories on further disks, which 'mirrormesh disk add' has prepared."`
+	DrainingDisks         []string `toml:"draining_disks" comment:"Those of disks and data_directory whose objects move to the others."`
+}
+
+// listDirectoryKeys returns the lists of directories, by key.
+func (s Storage) listDirectoryKeys() map[string][]string {
+	return map[string][]string{"adopt_directories": s.AdoptDirectories, "disks": s.Disks, "draining_disks": s.DrainingDisks}
 }
 
 // Cache configures the gateway's cache.
@@ -117,12 +124,19 @@ func parseConfig(data []byte, directory string) (Config, error) {
 		return Config{}, describeDecodeError(err)
 	}
 	paths := []*string{&config.ArchiveFile, &config.KeyFile, &config.DataDirectory, &config.StateHook, &config.Public.CertificateFile, &config.Public.KeyFile}
-	for index := range config.Storage.AdoptDirectories {
-		paths = append(paths, &config.Storage.AdoptDirectories[index])
+	for _, list := range config.Storage.listDirectoryKeys() {
+		for index := range list {
+			paths = append(paths, &list[index])
+		}
 	}
 	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(directory, *path)
+		}
+	}
+	for _, list := range [][]string{config.Storage.Disks, config.Storage.DrainingDisks} {
+		for index := range list {
+			list[index] = filepath.Clean(list[index])
 		}
 	}
 	return config, config.Validate()

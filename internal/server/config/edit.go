@@ -14,45 +14,69 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 )
 
-var (
-	adoptLinePattern     = regexp.MustCompile(`(?m)^[ \t]*adopt_directories[ \t]*=[ \t]*\[[^\r\n]*\]`)
-	storageHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[storage\][^\r\n]*`)
-)
+var storageHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[storage\][^\r\n]*`)
 
-// AddAdoptDirectory adds directory, an absolute path, to the file at path and keeps the rest of
-// its text, its mode and its owner. It follows a symbolic link. It refuses an edit that would change any other value.
+// AddAdoptDirectory is [EditDirectories] that adds directory, an absolute path, to the adopted ones.
 func AddAdoptDirectory(path, directory string) error {
+	return EditDirectories(path, func(storage *Storage) {
+		storage.AdoptDirectories = SetMember(storage.AdoptDirectories, directory, true)
+	})
+}
+
+// SetMember returns a list that has directory if isMember, and otherwise lacks it. It does not modify list.
+func SetMember(list []string, directory string, isMember bool) []string {
+	if isMember && !slices.Contains(list, directory) {
+		return append(slices.Clone(list), directory)
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(entry string) bool { return entry == directory && !isMember })
+}
+
+// EditDirectories lets edit replace the lists of directories in the file at path, and keeps the rest of
+// its text, its mode and its owner. It follows a symbolic link. It refuses an edit that would change any other value.
+func EditDirectories(path string, edit func(*Storage)) error {
 	expected, err := Load(path)
-	if err != nil || slices.Contains(expected.Storage.AdoptDirectories, directory) {
-		return err
-	}
-	expected.Storage.AdoptDirectories = append(expected.Storage.AdoptDirectories, directory)
-	if err := expected.Validate(); err != nil {
-		return err
-	}
-	line, err := toml.Marshal(map[string][]string{"adopt_directories": expected.Storage.AdoptDirectories})
 	if err != nil {
+		return err
+	}
+	previous := expected.Storage.listDirectoryKeys()
+	edit(&expected.Storage)
+	if err := expected.Validate(); err != nil {
 		return err
 	}
 	text, err := textfile.Read(path, maxFileBytes)
 	if err != nil {
 		return err
 	}
-	if adoptLinePattern.Match(text) {
-		text = adoptLinePattern.ReplaceAllLiteral(text, bytes.TrimSpace(line))
-	} else if header := storageHeaderPattern.FindIndex(text); header != nil {
-		text = slices.Concat(text[:header[1]], []byte("\n"), bytes.TrimSpace(line), text[header[1]:])
-	} else {
-		text = fmt.Appendf(text, "\n[storage]\n%s", line)
+	var lines []byte
+	for key, list := range expected.Storage.listDirectoryKeys() {
+		if slices.Equal(list, previous[key]) {
+			continue
+		}
+		line, err := toml.Marshal(map[string][]string{key: list})
+		if err != nil {
+			return err
+		}
+		text, lines = setStorageLine(text, key, bytes.TrimSpace(line)), append(lines, line...)
 	}
 	absolutePath, err := filepath.Abs(path)
-	if err != nil {
+	if err != nil || len(lines) == 0 {
 		return err
 	}
 	if actual, err := parseConfig(text, filepath.Dir(absolutePath)); err != nil || !bytes.Equal(actual.Encode(), expected.Encode()) {
-		return fmt.Errorf("%s has a layout that this command cannot edit; set this in [storage] and repeat: %s", path, bytes.TrimSpace(line))
+		return fmt.Errorf("%s has a layout that this command cannot edit; set this in [storage] and repeat: %s", path, bytes.TrimSpace(lines))
 	}
 	return replaceFile(path, text)
+}
+
+// setStorageLine replaces the line of the list at key, or adds line to the storage section.
+func setStorageLine(text []byte, key string, line []byte) []byte {
+	if pattern := regexp.MustCompile(`(?m)^[ \t]*` + key + `[ \t]*=[ \t]*\[[^\r\n]*\]`); pattern.Match(text) {
+		return pattern.ReplaceAllLiteral(text, line)
+	}
+	if header := storageHeaderPattern.FindIndex(text); header != nil {
+		return slices.Concat(text[:header[1]], []byte("\n"), line, text[header[1]:])
+	}
+	return fmt.Appendf(text, "\n[storage]\n%s\n", line)
 }
 
 // replaceFile keeps the mode and the owner, which the service account may need in order to read the file.

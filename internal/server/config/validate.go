@@ -7,12 +7,14 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
 // Validate reports every invalid key, and removes a trailing slash from the public URL.
@@ -34,6 +36,12 @@ func (c *Config) Validate() error {
 	for _, directory := range c.Storage.AdoptDirectories {
 		if isInside(directory, c.DataDirectory) || isInside(c.DataDirectory, directory) {
 			report("storage.adopt_directories", fmt.Errorf("%s must not overlap data_directory", directory))
+		}
+	}
+	report("storage.disks", c.validateDisks())
+	for _, directory := range c.Storage.DrainingDisks {
+		if directory != filepath.Clean(c.DataDirectory) && !slices.Contains(c.Storage.Disks, directory) {
+			report("storage.draining_disks", fmt.Errorf("%s must be data_directory or in storage.disks", directory))
 		}
 	}
 	_, err := c.ParseLogLevel()
@@ -120,4 +128,21 @@ func validateAddress(address string, isDialed bool) error {
 func isInside(path, directory string) bool {
 	relative, err := filepath.Rel(directory, path)
 	return path != "" && directory != "" && err == nil && filepath.IsLocal(relative)
+}
+
+func (c *Config) validateDisks() error {
+	if len(c.Storage.Disks) > objectstore.MaxDiskCount {
+		return fmt.Errorf("diskCount=%d must be at most %d", len(c.Storage.Disks), objectstore.MaxDiskCount)
+	}
+	others := append([]string{c.DataDirectory, c.KeyFile}, c.Storage.AdoptDirectories...)
+	for _, directory := range c.Storage.Disks {
+		if !filepath.IsAbs(directory) {
+			return fmt.Errorf("%q must be a directory", directory)
+		}
+		if index := slices.IndexFunc(others, func(other string) bool { return isInside(directory, other) || isInside(other, directory) }); index >= 0 {
+			return fmt.Errorf("%s must not overlap %s", directory, others[index])
+		}
+		others = append(others, directory)
+	}
+	return nil
 }

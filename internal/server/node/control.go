@@ -50,6 +50,9 @@ type ControlStatus struct {
 	IsFull             bool              `json:"full"`
 	IsDraining         bool              `json:"draining"`
 	AdoptDirectories   []string          `json:"adopt_directories"`
+	// Disks starts with the data directory. Disk is their total.
+	Disks    []objectstore.DiskStatus `json:"disks"`
+	Capacity CertifiedCapacity        `json:"certified_capacity"`
 	// LastAdoption shows what the server's user can read of AdoptDirectories.
 	LastAdoption holdings.AdoptResult `json:"last_adoption"`
 	// PurgedAdoptedFiles have purged bytes, in a tree that the server does not modify.
@@ -98,6 +101,7 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	handle := func(pattern string, answer func(context.Context, *Services) (any, error)) {
 		handleRequest(pattern, func(request *http.Request, s *Services) (any, error) { return answer(request.Context(), s) })
 	}
+	handleRequest("POST "+ControlDiskRoute, prepareDisk)
 	handle("GET "+ControlStatusRoute, n.buildControlStatus)
 	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
 	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
@@ -193,6 +197,7 @@ func (n *node) buildControlStatus(_ context.Context, s *Services) (any, error) {
 		Disk: s.Holdings.Usage(), IsFull: s.Holdings.IsFull(), IsDraining: s.Holdings.IsDraining(), AdoptDirectories: s.storage.AdoptDirectories,
 	}
 	result.PurgedAdoptedFiles, result.UnmatchedBlocks = s.Holdings.ListPurgedAdopted(), s.Repairer.ListUnmatchedBlocks()
+	result.Disks, result.Capacity = s.Holdings.Disks().List(), findCertifiedCapacity(s.Ledger.Current().Members, n.key.Public())
 	result.LastAdoption = s.Holdings.GetAdoptResult()
 	result.AbandonedLedgers, _ = n.abandoned.listPaths() // The log has that error.
 	result.HistoryConflicts = s.Catchup.DescribeConflicts()
