@@ -43,6 +43,9 @@ func (f *guardedFile) transfer(input, output []byte, operation func(buffer []byt
 }
 
 func (f *guardedFile) ReadAt(output []byte, offset int64) (int, error) {
+	if file, ok := f.file.(*os.File); ok && offset >= 0 && f.guard.ended.Err() == nil && readCached(file, output, offset) {
+		return len(output), nil
+	}
 	return f.transfer(nil, output, func(buffer []byte) (int, error) { return f.file.ReadAt(buffer, offset) })
 }
 
