@@ -125,7 +125,9 @@ func (n *node) openPublicTLS(ctx context.Context) (source publictls.Source, err 
 
 func (s *Services) applyConfig(settings *config.Config) {
 	s.applyBlockLists(settings)
-	if !reflect.DeepEqual(s.storage, settings.Storage) {
+	layout, storage := splitDiskLayout(settings.Storage)
+	s.Holdings.Disks().SetLayout(layout)
+	if !reflect.DeepEqual(s.storage, storage) {
 		s.stop(errReconfigured)
 	}
 }

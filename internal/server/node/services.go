@@ -153,12 +153,13 @@ func (s *Services) findNewerEntry(ctx context.Context, record ledger.ObjectRecor
 
 // buildStorage builds the services that hold, audit and repair files.
 func (n *node) buildStorage(s *Services) (err error) {
-	s.storage = n.reloaded.Load().Storage
-	policy, storage := s.policy, s.storage
+	disks, storage := splitDiskLayout(n.reloaded.Load().Storage)
+	s.storage = storage
+	policy := s.policy
 	s.inbound = inbound.NewLimiter(int64(storage.ReceiveBytesPerSecond))
 	s.Holdings, err = holdings.New(holdings.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Server: n.key.Public(), Policy: policy, Ledger: s.Ledger,
-		QuotaBytes: int64(storage.Quota), AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),
+		QuotaBytes: int64(storage.Quota), Disks: disks, AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),
 		FindUncommittedPurges: func(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error) {
 			if !s.Ledger.IsDiskFull() {
 				return nil, nil
