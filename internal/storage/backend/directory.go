@@ -18,7 +18,6 @@ type Directory struct {
 	sentinelPath string
 	// syncedDirectories has the paths of the directories whose own entries are known to be durable.
 	syncedDirectories sync.Map
-	commits           groupCommit
 }
 
 // NewDirectory does no I/O.

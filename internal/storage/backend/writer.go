@@ -16,7 +16,7 @@ const wholeSyncPathCount = 64
 type directoryWriter struct {
 	directory *Directory
 	// volume is nil before the first file, and on a system that cannot sync a volume.
-	volume        *volumeDescriptor
+	volume        File
 	hasOpenedFile bool
 	// files are open and unsynced. hasClosedFiles means that further ones depend on volume.
 	files          []File
@@ -40,12 +40,9 @@ func (w *directoryWriter) Overwrite(name string) (File, error) {
 }
 
 func (w *directoryWriter) openVolume() {
-	if w.hasOpenedFile {
-		return
-	}
-	w.hasOpenedFile = true
-	if volume, err := w.directory.fileSystem.OpenVolume(w.directory.path); err == nil { // Without it, each file is synced.
-		w.volume = &volumeDescriptor{volume, w.directory.commits.openCount.Add(1)}
+	if !w.hasOpenedFile {
+		w.volume, _ = w.directory.fileSystem.OpenVolume(w.directory.path) // Without it, each file is synced.
+		w.hasOpenedFile = true
 	}
 }
 
@@ -77,31 +74,18 @@ func (w *directoryWriter) closeFiles() {
 }
 
 // sync closes the files, and makes their contents durable with the existing files and directories in paths.
-// A few paths use the sync of the volume only beside many other few, so a single save never waits for a bulk write.
 func (w *directoryWriter) sync(paths ...string) error {
-	commits, pathCount := &w.directory.commits, int64(len(w.files)+len(paths))
-	isWhole := w.hasClosedFiles || pathCount >= wholeSyncPathCount
-	if w.err != nil || pathCount == 0 {
-		w.closeFiles()
-		return w.err
-	} else if !isWhole {
-		isWhole = commits.smallPathCount.Add(pathCount) >= wholeSyncPathCount
-		defer commits.smallPathCount.Add(-pathCount)
-	}
-	if isWhole {
-		w.openVolume() // A writer that only renames has none yet.
-	}
 	var group errgroup.Group
 	group.SetLimit(syncConcurrency)
-	if isWhole && w.volume != nil {
-		w.err = commits.sync(w.volume)
+	if w.hasClosedFiles || (w.volume != nil && len(w.files)+len(paths) >= wholeSyncPathCount) {
+		group.Go(w.volume.Sync)
 	} else {
 		group.Go(func() error { return w.directory.fileSystem.Sync(paths) })
 		for _, file := range w.files {
 			group.Go(file.Sync)
 		}
-		w.err = group.Wait()
 	}
+	w.err = errors.Join(w.err, group.Wait())
 	w.hasClosedFiles = false
 	w.closeFiles()
 	return w.err
