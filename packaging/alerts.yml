@@ -41,6 +41,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The quota or the disk is full, so this server takes no new files."}
+      - alert: MirrormeshDiskFailed
+        expr: mirrormesh_storage_disk_state{state=~"offline|read-only"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A disk is missing, has failed or takes no writes. Run `mirrormesh doctor`."}
       - alert: MirrormeshHalted
         expr: mirrormesh_halted == 1
         for: 5m

@@ -28,7 +28,7 @@ func TestDisksAreAddedLostAndDrainedWhileTheServerRuns(t *testing.T) {
 	m.waitUntil(countFiles + `test "$(count a b)" -eq 40 && mirrormesh disk list | grep '/a .*online'`)
 	m.runScript(`mirrormesh disk drain a; rm -r a; `+readFiles, "safe to unmount")
 	m.runScript(countFiles + `test "$(count b)" -eq 40; ! grep -F "$PWD/a" "$MIRRORMESH_CONFIG"`)
-	m.waitForState("verified")
+	m.waitUntil(`curl -s "$ADMIN_URL/readyz" | grep '"state": "verified"'`)
 	m.waitForHolders("tree/1", 5)
 	m.runScript(`test "$(grep -c 'msg=started' "` + m.own.LogFile + `")" -eq 1`)
 }
