@@ -54,7 +54,7 @@ type publishFlags struct {
 	archivePath, certificateFile, checksumList string
 	replace, delete, keepExtra, restore        bool
 	isBag, skipSpecial, isIncremental          bool
-	allowPurged, allowPrivateKeys              bool
+	allowPurged, allowPrivateKeys, rehash      bool
 	filter                                     source.Filter
 }
 
@@ -90,6 +90,7 @@ Version-control directories are left out, and a file with a PEM private key is r
 	command.Flags().BoolVar(&flags.allowPrivateKeys, "allow-private-keys", false, "publish private keys, except those of this archive")
 	command.Flags().BoolVar(&flags.allowPurged, "allow-purged", false, "publish content that the admins have purged")
 	command.Flags().BoolVar(&flags.restore, "restore", false, "upload every unchanged file to each ranked holder that lacks it")
+	command.Flags().BoolVar(&flags.rehash, "rehash", false, "read every file of SOURCE, even if it looks unchanged")
 	command.Flags().BoolVar(&flags.isIncremental, "incremental", false, "let readers see each batch of new files at once, as for the first import of a whole archive")
 	command.Flags().StringVar(&flags.certificateFile, "certificate", "", "write the save certificate to `FILE`")
 	command.Flags().StringVar(&flags.checksumList, "checksums", "", "publish the files that this sha256sum `LIST` names, after checking them")
@@ -104,13 +105,10 @@ Version-control directories are left out, and a file with a PEM private key is r
 }
 
 // newOptions makes the source the whole of its directory if it may replace or delete files there.
-func (f publishFlags) newOptions(tree *source.Tree) (client.PublishOptions, error) {
+func (f publishFlags) newOptions(tree *source.Tree) client.PublishOptions {
 	options := client.PublishOptions{Replace: f.replace, Delete: f.delete, Restore: f.restore, Incremental: f.isIncremental, AllowPurged: f.allowPurged, DryRun: f.dryRun}
-	if tree.IsSingleFile && f.delete {
-		return options, newUsageError("--delete needs a directory as SOURCE")
-	}
 	if tree.IsSingleFile || f.keepExtra || (!f.replace && !f.delete) {
-		return options, nil
+		return options
 	}
 	isSkipped := map[string]bool{}
 	for _, name := range tree.Skipped {
@@ -129,7 +127,7 @@ func (f publishFlags) newOptions(tree *source.Tree) (client.PublishOptions, erro
 		}
 		return f.filter.MatchesPattern(name, false) || tree.HasOmittedFile(name)
 	}
-	return options, nil
+	return options
 }
 
 func runPublish(command *cobra.Command, global *globalOptions, flags publishFlags, sourcePath string, archive *client.Client, publisher *client.Publisher) error {
@@ -138,7 +136,7 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if err := checkOutputFile(flags.certificateFile); err != nil {
 		return err
 	}
-	tree, err := flags.openSource(ctx, sourcePath)
+	tree, keys, err := flags.scanSource(ctx, sourcePath, command.ErrOrStderr())
 	if err != nil {
 		return err
 	}
@@ -152,24 +150,17 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if tree.FileCount == 0 {
 		return fmt.Errorf("%s has no file to publish; the archive does not record empty directories", sourcePath)
 	}
-	options, err := flags.newOptions(tree)
-	if err != nil {
-		return err
-	}
-	if err := flags.checkSourceKeys(ctx, archive, tree); err != nil {
+	options := flags.newOptions(tree)
+	if err := flags.checkSourceKeys(ctx, archive, keys); err != nil {
 		return err
 	}
 	if !global.json && (flags.certificateFile == "" || flags.dryRun) { // Only those name every file.
 		options.MaxListedCount = maxPrintedFileCount
 	}
-	files := listSourceFiles(tree, sourcePath, flags.archivePath)
+	files := listSourceFiles(ctx, tree, sourcePath, flags.archivePath)
 	meter := startProgress(command.ErrOrStderr(), "stored")
-	meter.totalFileCount.Store(tree.FileCount)
-	meter.totalByteCount.Store(tree.ByteCount)
-	options.OnProgress = func(fileCount int, byteCount int64) {
-		meter.doneFileCount.Add(int64(fileCount))
-		meter.doneByteCount.Add(byteCount)
-	}
+	meter.AddTotal(tree.FileCount, tree.ByteCount)
+	options.OnProgress = func(fileCount int, byteCount int64) { meter.AddDone(int64(fileCount), byteCount) }
 	result, err := publisher.PublishSorted(ctx, files, options)
 	meter.stop()
 	if err != nil {
@@ -196,7 +187,7 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if tree.IsSingleFile {
 		files(func(file client.SourceFile, _ error) bool { publishedPath = file.Path; return false })
 	}
-	return printPublication(command, global, result, publishedPath, flags.dryRun, meter.totalByteCount.Load())
+	return printPublication(command, global, result, publishedPath, flags.dryRun, tree.ByteCount)
 }
 
 func printPublication(command *cobra.Command, global *globalOptions, result client.PublishResult, publishedPath string, isDryRun bool, byteCount int64) error {

@@ -15,17 +15,18 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-func (f publishFlags) openSource(ctx context.Context, path string) (tree *source.Tree, err error) {
+func (f publishFlags) openSource(ctx context.Context, path string, meter *progress) (tree *source.Tree, err error) {
 	if err := f.filter.Validate(); err != nil {
 		return nil, newUsageError("--exclude: %v", err)
 	}
+	options := source.Options{Filter: f.filter, SkipSpecial: f.skipSpecial, CacheDirectory: findCacheDirectory(), Rehashes: f.rehash, OnScanned: meter.AddDone}
 	switch {
 	case f.isBag:
-		tree, err = source.OpenBag(ctx, path)
+		tree, err = source.OpenBag(ctx, path, options)
 	case f.checksumList != "":
-		tree, err = source.OpenChecksumList(ctx, path, f.checksumList)
+		tree, err = source.OpenChecksumList(ctx, path, f.checksumList, options)
 	default:
-		return source.OpenPath(path, source.Options{Filter: f.filter, SkipSpecial: f.skipSpecial})
+		return source.OpenPath(path, options)
 	}
 	if errors.Is(err, source.ErrInvalid) {
 		err = withExitCode(exitVerification, err)
@@ -46,6 +47,27 @@ func (f publishFlags) openSource(ctx context.Context, path string) (tree *source
 	return tree, nil
 }
 
+// scanSource returns the source with its hashes, and its private keys. It shows the progress on diagnostics.
+func (f publishFlags) scanSource(ctx context.Context, path string, diagnostics io.Writer) (*source.Tree, []source.PrivateKey, error) {
+	meter := startProgress(diagnostics, "hashed")
+	defer meter.stop()
+	tree, err := f.openSource(ctx, path, meter)
+	if err != nil {
+		return nil, nil, err
+	}
+	meter.AddTotal(tree.FileCount, tree.ByteCount)
+	var keys []source.PrivateKey
+	if tree.IsSingleFile && f.delete {
+		err = newUsageError("--delete needs a directory as SOURCE")
+	} else {
+		keys, err = tree.Scan(ctx)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, tree.Close())
+	}
+	return tree, keys, nil
+}
+
 // formatDirectoryPrefix returns the prefix of the paths under directory. "/" is the root.
 func formatDirectoryPrefix(directory string) string {
 	if directory == "/" {
@@ -55,7 +77,7 @@ func formatDirectoryPrefix(directory string) string {
 }
 
 // listSourceFiles yields the files of tree in byte order of their paths.
-func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) iter.Seq2[client.SourceFile, error] {
+func listSourceFiles(ctx context.Context, tree *source.Tree, sourcePath, archivePath string) iter.Seq2[client.SourceFile, error] {
 	return func(yield func(client.SourceFile, error) bool) {
 		prefix := formatDirectoryPrefix(archivePath)
 		for file, err := range tree.ListFiles() {
@@ -65,7 +87,7 @@ func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) iter.Seq
 					path = prefix + filepath.Base(sourcePath)
 				}
 			}
-			open := func() (io.ReadCloser, error) { return tree.OpenUnchanged(file) }
+			open := func() (io.ReadCloser, error) { return tree.OpenUnchanged(ctx, file) }
 			if !yield(client.SourceFile{Path: path, Size: file.Size, ModifiedTime: file.GetModifiedTime(), BLAKE3: file.BLAKE3, SHA256: file.SHA256, Open: open}, err) {
 				return
 			}
@@ -75,10 +97,9 @@ func listSourceFiles(tree *source.Tree, sourcePath, archivePath string) iter.Seq
 
 // checkSourceKeys refuses a tree with a private key, since nothing undoes a publication.
 // allowPrivateKeys permits keys that are not a member's, such as the test keys of a source tree.
-func (f publishFlags) checkSourceKeys(ctx context.Context, archive *client.Client, tree *source.Tree) error {
-	keys, err := tree.FindPrivateKeys(ctx)
-	if err != nil || len(keys) == 0 {
-		return err
+func (f publishFlags) checkSourceKeys(ctx context.Context, archive *client.Client, keys []source.PrivateKey) error {
+	if len(keys) == 0 {
+		return nil
 	}
 	members, err := archive.FetchMembership(ctx)
 	if err != nil {

@@ -61,7 +61,7 @@ func TestSourceThatIsRewrittenAfterTheListingCannotBeOpened(t *testing.T) {
 	defer func() { f.checkNoError(tree.Close()) }()
 	f.writeSourceFiles(map[string]string{"source/data": "DATA"})
 	f.checkNoError(os.Chtimes("source/data", time.Time{}, time.Now().Add(time.Minute)))
-	for file, err := range listSourceFiles(tree, "source", "new") {
+	for file, err := range listSourceFiles(t.Context(), tree, "source", "new") {
 		f.checkNoError(err)
 		if _, err := file.Open(); err != nil && strings.Contains(err.Error(), `"data" changed`) {
 			return
@@ -77,7 +77,7 @@ func TestChecksumListRefusesALinkToAnExcludedFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	for pattern, isRefused := range map[string]bool{"/v1/secret": true, "/v1/other": false, "secret": false} {
-		tree, err := publishFlags{checksumList: "SHA256SUMS", filter: source.Filter{Patterns: []string{pattern}}}.openSource(t.Context(), ".")
+		tree, err := publishFlags{checksumList: "SHA256SUMS", filter: source.Filter{Patterns: []string{pattern}}}.openSource(t.Context(), ".", new(progress))
 		if err == nil {
 			err = tree.Close()
 		}

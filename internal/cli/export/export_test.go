@@ -39,13 +39,13 @@ func TestBagAndChecksumsValidateAgainstTheFiles(t *testing.T) {
 	for _, name := range awkwardNames {
 		requireSuccess(t, os.WriteFile(filepath.Join(bag, "data", name), []byte(name), 0o644))
 	}
-	_, err := source.OpenBag(t.Context(), bag)
+	_, err := source.OpenBag(t.Context(), bag, source.Options{})
 	requireSuccess(t, err)
 	var list bytes.Buffer
 	listPath := filepath.Join(t.TempDir(), "SHA256SUMS")
 	requireSuccess(t, listing.WriteChecksums(&list))
 	requireSuccess(t, os.WriteFile(listPath, list.Bytes(), 0o644))
-	if tree, err := source.OpenChecksumList(t.Context(), filepath.Join(bag, "data"), listPath); err != nil || int(tree.FileCount) != len(awkwardNames) {
+	if tree, err := source.OpenChecksumList(t.Context(), filepath.Join(bag, "data"), listPath, source.Options{}); err != nil || int(tree.FileCount) != len(awkwardNames) {
 		t.Errorf("OpenChecksumList = %v, %v", tree, err)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -34,9 +33,7 @@ type Facts struct {
 type Cache struct {
 	treePath string
 	table    table
-	// isLocalByDevice maps a device number to its result of isLocalFileSystem.
-	isLocalByDevice sync.Map
-	getTime         func() time.Time
+	getTime  func() time.Time
 }
 
 // Open returns the cache in cacheDirectory for the files under the existing directory treePath. It returns nil if cacheDirectory
@@ -105,7 +102,7 @@ func (c *Cache) Compute(name string, file *os.File, read func() (Facts, error)) 
 	before, beforeErr := readStamp(file)
 	facts, err := read()
 	after, afterErr := readStamp(file)
-	if errors.Join(beforeErr, err, afterErr) == nil && before == after && before.isSettled(startTime, c.isLocal(name, before)) {
+	if errors.Join(beforeErr, err, afterErr) == nil && before == after && before.isSettled(startTime, isLocalDevice(before.device, filepath.Join(c.treePath, name))) {
 		c.table.put(c.deriveKey(name, before), facts)
 	}
 	return facts, err
@@ -137,7 +134,7 @@ func (c *Cache) findStamp(name string, info fs.FileInfo) (stamp, bool) {
 	if !info.Mode().IsRegular() {
 		return stamp{}, false
 	}
-	if current, ok := convertInfo(info); ok && c.isLocal(name, current) {
+	if current, ok := convertInfo(info); ok && isLocalDevice(current.device, filepath.Join(c.treePath, name)) {
 		return current, true
 	}
 	file, err := os.Open(filepath.Join(c.treePath, name))
@@ -147,15 +144,6 @@ func (c *Cache) findStamp(name string, info fs.FileInfo) (stamp, bool) {
 	defer func() { _ = file.Close() }() // It is read-only.
 	current, err := readStamp(file)
 	return current, err == nil && current.size == info.Size()
-}
-
-func (c *Cache) isLocal(name string, current stamp) bool {
-	isLocal, ok := c.isLocalByDevice.Load(current.device)
-	if !ok {
-		isLocal = isLocalFileSystem(filepath.Join(c.treePath, name))
-		c.isLocalByDevice.Store(current.device, isLocal)
-	}
-	return isLocal.(bool)
 }
 
 // deriveKey omits the device number, which changes with each mount of a network file system.

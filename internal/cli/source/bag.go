@@ -14,6 +14,8 @@ import (
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 )
 
 const payloadPrefix = "data/"
@@ -46,8 +48,8 @@ type bag struct {
 // OpenBag validates a BagIt bag (RFC 8493, or drafts 0.93 to 0.97) and lists all its files,
 // tag files included, so that a download of the published tree is the same valid bag.
 // The URLs of fetch.txt are never followed: every payload file must be present.
-func OpenBag(ctx context.Context, directory string) (*Tree, error) {
-	return openTree(directory, func(tree *Tree) error {
+func OpenBag(ctx context.Context, directory string, options Options) (*Tree, error) {
+	return openTree(directory, options, hashcache.Open, func(tree *Tree) error {
 		if err := tree.walk(Options{Filter: Filter{IncludesVersionControl: true}}); err != nil {
 			return err
 		}
@@ -57,7 +59,7 @@ func OpenBag(ctx context.Context, directory string) (*Tree, error) {
 				return err
 			}
 		}
-		if err := tree.checkFiles(ctx); err != nil {
+		if _, err := tree.Scan(ctx); err != nil {
 			return err
 		}
 		return errors.Join(b.checkOxum("bag-info.txt"), b.checkOxum("package-info.txt"))
@@ -83,7 +85,7 @@ func (b *bag) scanTagFile(name string, visit func(line string) error) error {
 	if _, isPresent, err := b.files.get(name); !isPresent {
 		return err
 	}
-	file, err := b.Open(name)
+	file, err := b.root.Open(name)
 	if err != nil {
 		return err
 	}

@@ -11,14 +11,14 @@ func FuzzNoTagFileMakesAChangedPayloadValid(f *testing.F) {
 	f.Add("BagIt-Version: 0.96\rTag-File-Character-Encoding: UTF-16", "", "")
 	f.Fuzz(func(t *testing.T, declaration, information, fetchList string) {
 		files := map[string]string{"bagit.txt": declaration, "bag-info.txt": information, "fetch.txt": fetchList}
-		if tree, err := OpenBag(t.Context(), writeBag(t, files)); err == nil {
+		if tree, err := OpenBag(t.Context(), writeBag(t, files), Options{}); err == nil {
 			expected := []string{"bag-info.txt", "bagit.txt", "data/%7Ea", "data/100%.txt", "fetch.txt", "manifest-md5.txt"}
 			if actual := slices.Sorted(slices.Values(checkResult(t, tree, err, ""))); !slices.Equal(actual, expected) {
 				t.Errorf("files=%q, expected %q", actual, expected)
 			}
 		}
 		files["data/%7Ea"] = "y"
-		if _, err := OpenBag(t.Context(), writeBag(t, files)); err == nil {
+		if _, err := OpenBag(t.Context(), writeBag(t, files), Options{}); err == nil {
 			t.Error("OpenBag accepted a payload file that differs from its checksum")
 		}
 	})

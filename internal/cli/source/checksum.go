@@ -3,7 +3,6 @@ package source
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
@@ -13,7 +12,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"os"
 
 	"golang.org/x/crypto/blake2b"
 	"golang.org/x/crypto/blake2s"
@@ -63,29 +61,6 @@ func parseChecksum(listName, algorithm, digits string) (checksum, error) {
 func (t *Tree) addChecksum(file File, expected checksum) error {
 	file.Checksums = append(file.Checksums, expected)
 	return t.files.set(file.Name, file)
-}
-
-// checkFiles compares each file with its checksums. That is its first read, which later ones must equal.
-func (t *Tree) checkFiles(ctx context.Context) error {
-	return t.visitFiles(ctx, func(ctx context.Context, file File) error {
-		hashers, writers := make([]hash.Hash, len(file.Checksums)), make([]io.Writer, len(file.Checksums))
-		for index, expected := range file.Checksums {
-			hashers[index] = hashConstructors[expected.Algorithm]()
-			writers[index] = hashers[index]
-		}
-		if err := t.readFile(ctx, file, func(_ *os.File, contents io.Reader) error {
-			_, err := io.Copy(io.MultiWriter(writers...), contents)
-			return err
-		}); err != nil {
-			return err
-		}
-		for index, expected := range file.Checksums {
-			if actual := hashers[index].Sum(nil); !bytes.Equal(actual, expected.Digest) {
-				return fmt.Errorf("%w: %q has %s=%x, but %s lists %x", ErrInvalid, file.Name, expected.Algorithm, actual, expected.ListName, expected.Digest)
-			}
-		}
-		return nil
-	})
 }
 
 // scanLines calls visit for each line that is not blank. A line ends with LF, CRLF or CR.

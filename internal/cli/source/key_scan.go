@@ -37,6 +37,10 @@ type keyScanner struct {
 	expandedBytes [maxCompressionDepth]int
 }
 
+func newKeyScanner(file io.ReaderAt, size int64) *keyScanner {
+	return &keyScanner{file: io.NewSectionReader(file, 0, size), isFound: map[string]bool{}}
+}
+
 // scanContents searches the file, whose bytes contents yields. Malformed compressed data is no error.
 func (s *keyScanner) scanContents(contents io.Reader) error {
 	members, dataOffset, err := s.listZipMembers()

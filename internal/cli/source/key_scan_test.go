@@ -42,7 +42,7 @@ func openSingleFile(t *testing.T, contents string) (tree *Tree, path string) {
 func countKeys(t *testing.T, contents string) int {
 	t.Helper()
 	tree, _ := openSingleFile(t, contents)
-	keys, err := tree.FindPrivateKeys(t.Context())
+	keys, err := tree.Scan(t.Context())
 	requireNoError(t, err)
 	return len(keys)
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 )
 
 var (
@@ -22,13 +23,13 @@ var (
 
 // OpenChecksumList lists the files of directory that a sha256sum list names, in the plain
 // or the tagged form, and checks each against its hash.
-func OpenChecksumList(ctx context.Context, directory, listPath string) (*Tree, error) {
+func OpenChecksumList(ctx context.Context, directory, listPath string, options Options) (*Tree, error) {
 	list, err := os.Open(listPath)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = list.Close() }()
-	return openTree(directory, func(tree *Tree) error {
+	return openTree(directory, options, hashcache.Open, func(tree *Tree) error {
 		tree.omitsUnlisted = true
 		err := scanLines(listPath, textfile.NewReader(list), func(line string) error {
 			line = strings.TrimLeft(line, " \t")
@@ -47,7 +48,8 @@ func OpenChecksumList(ctx context.Context, directory, listPath string) (*Tree, e
 		if tree.FileCount == 0 {
 			return fmt.Errorf("%w: %s lists no file", ErrInvalid, listPath)
 		}
-		return tree.checkFiles(ctx)
+		_, err = tree.Scan(ctx)
+		return err
 	})
 }
 

@@ -73,7 +73,7 @@ func TestChecksumList(t *testing.T) {
 		{"other %x\n", "not a sha256 checksum"},
 	} {
 		listPath := filepath.Join(writeTree(t, map[string]string{"SUMS": fmt.Sprintf(testCase.list, digest)}), "SUMS")
-		tree, err := OpenChecksumList(t.Context(), directory, listPath)
+		tree, err := OpenChecksumList(t.Context(), directory, listPath, Options{})
 		if actual := checkResult(t, tree, err, testCase.expectedError); err == nil && !slices.Equal(actual, []string{"a b", `c\d`, "e/f"}) {
 			t.Errorf("files = %q", actual)
 		}
@@ -95,7 +95,7 @@ func writeBag(t *testing.T, overrides map[string]string) string {
 func TestBagMatchesNamesInAnotherUnicodeNormalization(t *testing.T) {
 	tree, err := OpenBag(t.Context(), writeBag(t, map[string]string{
 		"bag-info.txt": "", "data/e\u0301": "x", "manifest-md5.txt": bagManifest + fmt.Sprintf("%x data/\u00e9\n", md5.Sum([]byte("x"))),
-	}))
+	}), Options{})
 	if actual := checkResult(t, tree, err, ""); !slices.Contains(actual, "data/e\u0301") {
 		t.Errorf("files = %q, expected the name as it is on disk", actual)
 	}
@@ -111,9 +111,9 @@ func TestBagMayHaveManifestsOfBLAKE2AndSHA3(t *testing.T) {
 		"sha3512":     "0fdb27960308c51467edd49a0f5e0c434c9cca721f4c35bff005feabaf6010e777a1137ee8187c5288af57578d18d502a0bbe4c022f5587541961e10132d9834",
 	} {
 		name, list := "manifest-"+algorithm+".txt", fmt.Sprintf("%[1]s data/100%%25.txt\n%[1]s data/%%257Ea\n", digest)
-		tree, err := OpenBag(t.Context(), writeBag(t, map[string]string{name: list}))
+		tree, err := OpenBag(t.Context(), writeBag(t, map[string]string{name: list}), Options{})
 		checkResult(t, tree, err, "")
-		tree, err = OpenBag(t.Context(), writeBag(t, map[string]string{name: strings.Replace(list, digest[:4], "0000", 1)}))
+		tree, err = OpenBag(t.Context(), writeBag(t, map[string]string{name: strings.Replace(list, digest[:4], "0000", 1)}), Options{})
 		checkResult(t, tree, err, name+" lists 0000")
 	}
 }
@@ -123,7 +123,7 @@ func TestBagMayHaveANameAndItsEncodedForm(t *testing.T) {
 		list := fmt.Sprintf("%x data/%s\n%x data/%s\n", md5.Sum([]byte("1")), listed[0], md5.Sum([]byte("2")), listed[1])
 		tree, err := OpenBag(t.Context(), writeTree(t, map[string]string{
 			"bagit.txt": "BagIt-Version: 1.0\nTag-File-Character-Encoding: UTF-8\n", "manifest-md5.txt": list, "data/a%20b": "1", "data/a%2520b": "2",
-		}))
+		}), Options{})
 		checkResult(t, tree, err, "")
 	}
 }
@@ -133,7 +133,7 @@ func TestLargeSourceMovesToTemporaryFilesThatCloseDeletes(t *testing.T) {
 	directory, temporaryDirectory := writeBag(t, map[string]string{"a/b": "", "a.txt": "", "a0": "", ".git/HEAD": ""}), t.TempDir()
 	maxResidentCount = 2
 	t.Setenv("TMPDIR", temporaryDirectory)
-	tree, err := OpenBag(t.Context(), directory)
+	tree, err := OpenBag(t.Context(), directory, Options{})
 	requireNoError(t, err)
 	_, err = tree.ApplyFilter(Filter{})
 	requireNoError(t, err, tree.CheckUnchanged(t.Context()))
@@ -160,7 +160,7 @@ func TestBag(t *testing.T) {
 		"Payload-Oxum is 3.2":     {"bag-info.txt": "Payload-Oxum: 3.2\n"},
 	} {
 		t.Run(expectedError, func(t *testing.T) {
-			tree, err := OpenBag(t.Context(), writeBag(t, overrides))
+			tree, err := OpenBag(t.Context(), writeBag(t, overrides), Options{})
 			if actual := checkResult(t, tree, err, expectedError); err == nil && len(actual) != 5 {
 				t.Errorf("files = %q, expected the payload and the tag files", actual)
 			}
@@ -180,7 +180,7 @@ func TestBagConformanceSuite(t *testing.T) {
 			t.Fatalf("no %s bags in %s: %v", category, suite, err)
 		}
 		for _, directory := range directories {
-			_, err := OpenBag(t.Context(), directory)
+			_, err := OpenBag(t.Context(), directory, Options{})
 			t.Logf("%s: %v", category, err)
 			if (err == nil) != (category == "valid") {
 				t.Errorf("OpenBag(%s) = %v", directory, err)
@@ -194,10 +194,10 @@ func FuzzLists(f *testing.F) {
 	f.Add(fmt.Sprintf("%x  bagit.txt\n", sha256.Sum256(nil)))
 	f.Fuzz(func(t *testing.T, text string) {
 		directory := writeBag(t, map[string]string{"manifest-md5.txt": text})
-		if tree, err := OpenBag(t.Context(), directory); err == nil {
+		if tree, err := OpenBag(t.Context(), directory, Options{}); err == nil {
 			checkResult(t, tree, err, "")
 		}
-		if tree, err := OpenChecksumList(t.Context(), directory, filepath.Join(directory, "manifest-md5.txt")); err == nil {
+		if tree, err := OpenChecksumList(t.Context(), directory, filepath.Join(directory, "manifest-md5.txt"), Options{}); err == nil {
 			if names := checkResult(t, tree, err, ""); slices.ContainsFunc(names, func(name string) bool { return !filepath.IsLocal(name) }) {
 				t.Errorf("files = %q", names)
 			}

@@ -6,18 +6,21 @@
 package source
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -32,11 +35,14 @@ type File struct {
 	Size int64
 	// ModifiedUnix and ModifiedNanoseconds are the parts of the modification time.
 	ModifiedUnix, ModifiedNanoseconds int64
-	// BLAKE3 and SHA256 are those of the first read of the file, and zero before it.
+	// BLAKE3 and SHA256 are zero until [Tree.Scan].
 	BLAKE3, SHA256 signing.Hash
+	// PrivateKeys are PEM blocks.
+	PrivateKeys [][]byte
 	// Checksums are those that a checksum list or a bag's manifests state.
 	Checksums []checksum
-	Detector  rewriteDetector
+	// Fingerprint is that from before the last read.
+	Fingerprint hashcache.Fingerprint
 }
 
 // GetModifiedTime returns the time at which the file was last modified when it was listed.
@@ -57,35 +63,32 @@ type Tree struct {
 	root          *os.Root
 	files         spool[File]
 	names         nameIndex
-	// readMutexes serialize the checks of one file. The hash of its name selects one.
-	readMutexes [256]sync.Mutex
+	options       Options
+	origin        origin
+	// hasKeys is set once a file has PrivateKeys.
+	hasKeys atomic.Bool
+}
+
+// origin reads the files of a [Tree]. It is safe for concurrent use.
+type origin interface {
+	// getConcurrency returns the number of files to read at once.
+	getConcurrency() int
+	scanFile(ctx context.Context, file *File) error
+	openFile(ctx context.Context, file File) (io.ReadCloser, error)
+	checkUnchanged(ctx context.Context) error
+	close() error
 }
 
 // ListFiles yields the files in byte order of their names. An error is last.
 func (t *Tree) ListFiles() iter.Seq2[File, error] { return t.files.listValues() }
 
-// Open opens the file with the given Name.
-func (t *Tree) Open(name string) (*os.File, error) { return t.root.Open(filepath.FromSlash(name)) }
-
-// OpenUnchanged opens file, a result of [Tree.ListFiles]. It fails if its size or its modification time differs
-// from the listed one, or its bytes from those that were first read.
-func (t *Tree) OpenUnchanged(file File) (*os.File, error) {
-	opened, err := t.Open(file.Name)
-	if err != nil {
-		return nil, err
-	}
-	info, err := opened.Stat()
-	if err == nil && (info.Size() != file.Size || !info.ModTime().Equal(file.GetModifiedTime())) {
-		err = fmt.Errorf("%q changed after it was listed: it has size=%d and modifiedTime=%s", file.Name, info.Size(), info.ModTime().Format(time.RFC3339Nano))
-	}
-	if err == nil {
-		err = t.checkContents(file.Name, opened, nil)
-	}
-	if err != nil {
-		return nil, errors.Join(err, opened.Close())
-	}
-	return opened, nil
+// OpenUnchanged opens file, a result of [Tree.ListFiles] after [Tree.Scan]. It fails if the file is known to have changed.
+func (t *Tree) OpenUnchanged(ctx context.Context, file File) (io.ReadCloser, error) {
+	return t.origin.openFile(ctx, file)
 }
+
+// CheckUnchanged fails if a file has changed since [Tree.Scan]. It reads only those whose metadata cannot prove that.
+func (t *Tree) CheckUnchanged(ctx context.Context) error { return t.origin.checkUnchanged(ctx) }
 
 // HasOmittedFile reports whether the directory may have a file called name that was left out,
 // because no checksum list names it or because it is version-control data. name must not be one of the files.
@@ -103,13 +106,25 @@ func (t *Tree) HasOmittedFile(name string) bool {
 
 // Close releases the directory, and deletes the temporary files.
 func (t *Tree) Close() error {
-	return errors.Join(t.root.Close(), t.files.close(), t.names.names.close())
+	return errors.Join(t.origin.close(), t.files.close(), t.names.names.close())
 }
 
-// Options configures [OpenPath]. The zero value is usable.
+// Options configures a [Tree]. The zero value is usable.
 type Options struct {
+	// Filter and SkipSpecial have no effect on a bag or a checksum list.
 	Filter      Filter
 	SkipSpecial bool
+	// CacheDirectory has the hash cache, unless it is "". Rehashes reads every file all the same.
+	CacheDirectory string
+	Rehashes       bool
+	// OnScanned, if not nil, is called concurrently with the progress of [Tree.Scan].
+	OnScanned func(fileCount, byteCount int64)
+}
+
+func (o Options) reportScanned(fileCount, byteCount int64) {
+	if o.OnScanned != nil {
+		o.OnScanned(fileCount, byteCount)
+	}
 }
 
 // OpenPath lists a file or a directory tree. A relative symbolic link to a regular file or a
@@ -125,20 +140,21 @@ func OpenPath(path string, options Options) (*Tree, error) {
 		return nil, err
 	}
 	if info.IsDir() {
-		return openTree(path, func(tree *Tree) error { return tree.walk(options) })
+		return openTree(path, options, hashcache.Open, func(tree *Tree) error { return tree.walk(options) })
 	}
-	return openTree(filepath.Dir(path), func(tree *Tree) error {
+	return openTree(filepath.Dir(path), options, hashcache.OpenForOneFile, func(tree *Tree) error {
 		tree.IsSingleFile = true
 		return tree.addFile(filepath.Base(path))
 	})
 }
 
-func openTree(directory string, populate func(*Tree) error) (*Tree, error) {
+func openTree(directory string, options Options, openCache func(cacheDirectory, treePath string) *hashcache.Cache, populate func(*Tree) error) (*Tree, error) {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return nil, err
 	}
-	tree := &Tree{root: root, names: nameIndex{root: root.FS()}}
+	tree := &Tree{root: root, names: nameIndex{root: root.FS()}, options: options}
+	tree.origin = localOrigin{tree: tree, cache: openCache(options.CacheDirectory, directory)}
 	if err := populate(tree); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", directory, err), tree.Close())
 	}

@@ -94,7 +94,10 @@ func readDirectory(root fs.FS, directory string) iter.Seq2[fs.DirEntry, error] {
 }
 
 func (w *walker) addEntry(name string, entry fs.DirEntry, isLinked bool) error {
-	info, err := w.statFile(name)
+	info, err := entry.Info()
+	if err != nil || !entry.Type().IsRegular() {
+		info, err = w.statFile(name)
+	}
 	isDirectory := entry.IsDir() || (err == nil && info.IsDir())
 	if w.exclude(w.Filter, name, isDirectory) {
 		return nil

@@ -119,7 +119,7 @@ func (f *plannedFile) describe(ctx context.Context) error {
 		return fmt.Errorf("read the source of %q: %w", f.Path, err)
 	}
 	if object.Size != f.Size || (f.source.SHA256 != (identity.Hash{}) && object.SHA256 != f.source.SHA256) {
-		return fmt.Errorf("the source of %q changed after it was listed: it now has size=%d and sha256=%s", f.Path, object.Size, object.SHA256)
+		return fmt.Errorf("the source of %q changed after it was listed: it now has size=%d and sha256=%s; if its times are unchanged, pass --rehash", f.Path, object.Size, object.SHA256)
 	}
 	f.BLAKE3, f.SHA256 = object.ID, object.SHA256
 	f.source.BLAKE3, f.source.SHA256 = object.ID, object.SHA256

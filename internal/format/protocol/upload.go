@@ -23,8 +23,10 @@ const (
 	// that it has recently checked, without hashing them again.
 	RenewParameter = "renew"
 	// CheckParameter in the query of an upload without included objects only asks for UploadResult.Missing,
-	// which may be empty. The server hashes its copies, and pins and signs nothing. It may be full or draining.
+	// which may be empty. The server verifies its copies, and pins and signs nothing. It may be full or draining.
 	CheckParameter = "check"
+	// MaxFullyCheckedSize is the size above which a server verifies only a sample of an object for CheckParameter.
+	MaxFullyCheckedSize = 4 << 20
 	// StoredParameter in the query of an upload without included objects lets a server that is full or
 	// draining sign for the objects that it stores. The receipt is for a restoration.
 	StoredParameter = "stored"

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -11,8 +12,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
-// maxPinCount bounds the unexpired pins.
-const maxPinCount = 100_000
+const (
+	// maxPinCount bounds the unexpired pins.
+	maxPinCount = 100_000
+	// maxSampleCount random groups take a hard disk under a second.
+	maxSampleCount = 16
+)
 
 // Upload stores the objects of one offer under its pin. It is not safe for concurrent use.
 type Upload struct {
@@ -33,8 +38,12 @@ func (g *ingester) CheckUploadSpace() error {
 	return nil
 }
 
-// CheckOwnCopy hashes the stored copy of object, which is no adopted file. It records a damaged one, so that repair begins.
+// CheckOwnCopy verifies the stored copy of object, which is no adopted file: a sample of it above [protocol.MaxFullyCheckedSize].
+// It records a damaged one, so that repair begins.
 func (g *ingester) CheckOwnCopy(object content.Object) (isIntact bool, _ error) {
+	if object.Size > protocol.MaxFullyCheckedSize && !g.store.IsAdopted(object.ID) && hasIntactSample(g.store, object) {
+		return true, nil
+	}
 	err := g.store.NewBatch().AddStored(object) // A batch without a new file needs no commit.
 	if errors.Is(err, objectstore.ErrDamaged) {
 		g.logFailure("record a lost object", g.losses.recordLoss(object.ID, err))
@@ -43,6 +52,21 @@ func (g *ingester) CheckOwnCopy(object content.Object) (isIntact bool, _ error) 
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// hasIntactSample verifies the last group of object, and random ones, against its ID.
+func hasIntactSample(store *objectstore.Store, object content.Object) bool {
+	reader, err := store.Open(object)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = reader.Close() }() // Read-only.
+	chunkCount := content.ChunkCount(object.Size)
+	_, err = content.ProveChunk(reader, reader.Tree(), object.ID, object.Size, chunkCount-1)
+	for count := min(maxSampleCount, object.Size/protocol.MaxFullyCheckedSize); count > 0 && err == nil; count-- {
+		_, err = content.ProveChunk(reader, reader.Tree(), object.ID, object.Size, rand.Int64N(chunkCount))
+	}
+	return err == nil
 }
 
 // BeginUpload pins the objects of offer. The caller calls [Upload.Commit], also after an error, and then [Upload.Close].

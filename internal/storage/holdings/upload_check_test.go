@@ -68,3 +68,19 @@ func TestProgressIsTheByteCountOfARunningUpload(t *testing.T) {
 	requireEqual(t, "status", (<-responses).Code, http.StatusOK)
 	requireEqual(t, "progress after the upload", fetchProgress(), 0)
 }
+
+func TestCheckOfALargeObjectVerifiesASample(t *testing.T) {
+	const size = protocol.MaxFullyCheckedSize + 1
+	h := newHarness(t).start()
+	objects := h.publish(4, size)
+	for _, object := range objects[1:] {
+		requireError(t, os.Remove(h.formatPath("objects", object)), nil)
+	}
+	requireError(t, os.WriteFile(h.formatPath("objects", objects[2]), bytes.Repeat([]byte{1}, size), 0o600), nil)
+	requireError(t, os.WriteFile(h.formatPath("objects", objects[3]), make([]byte, size-1), 0o600), nil)
+	objects[0].SHA256[0]++ // Only a read of the whole object would notice this.
+	response := h.postWithQuery(protocol.CheckParameter, bytes.NewReader(h.encodeUpload(h.archive.PublisherKey, h.newOffer(objects...))))
+	if result, err := signing.Decode[protocol.UploadResult](response.Body.Bytes()); err != nil || !slices.Equal(result.Missing, []uint32{1, 2, 3}) {
+		t.Errorf("status=%d result=%+v, expected the indexes 1 to 3", response.Code, result)
+	}
+}

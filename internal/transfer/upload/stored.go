@@ -46,7 +46,7 @@ type storedSearch struct {
 }
 
 // FindUnconfirmed reports, for each item, whether fewer than two operators of its placement window have
-// hashed an intact copy. The batch has at most [protocol.MaxUploadObjects] items.
+// verified a copy, or a sample of a large one. The batch has at most [protocol.MaxUploadObjects] items.
 func (b Batch) FindUnconfirmed(ctx context.Context) ([]bool, error) {
 	c := b.newCollector()
 	s := &storedSearch{collector: c, mode: protocol.CheckParameter, operatorCount: min(confirmationCount, c.rule.OperatorCount)}
@@ -147,7 +147,7 @@ func (s *storedSearch) startRound(ctx context.Context, serverCount int) (timeout
 			continue
 		}
 		t := &transfer{batch: s.collector, mirror: mirror, itemIndexes: indexes, mode: s.mode}
-		timeout = max(timeout, hedgeDelay+t.estimateDiskTime()/hedgeDiskFactor)
+		timeout = max(timeout, hedgeDelay+estimateAnswerTime(t)/hedgeDiskFactor)
 		s.runningCount++
 		s.transfers.Go(func() {
 			receipt, err := t.askStored(ctx)
@@ -158,6 +158,14 @@ func (s *storedSearch) startRound(ctx context.Context, serverCount int) (timeout
 		})
 	}
 	return timeout
+}
+
+// estimateAnswerTime is the disk time of a slow holder, which reads only a sample of a large object for a check.
+func estimateAnswerTime(t *transfer) time.Duration {
+	if t.mode == protocol.CheckParameter {
+		return min(t.estimateDiskTime(), time.Duration(len(t.itemIndexes))*protocol.MaxFullyCheckedSize*(time.Second/slowDiskBytesPerSecond))
+	}
+	return t.estimateDiskTime()
 }
 
 func (s *storedSearch) recordAnswer(answer storedAnswer) {
@@ -210,7 +218,11 @@ func (t *transfer) askStored(ctx context.Context) (changeset.AttachedReceipt, er
 		}
 		t.itemIndexes = slices.DeleteFunc(t.itemIndexes, func(index uint32) bool { return isAbsent[t.batch.Items[index].Object] })
 		if len(t.itemIndexes) == 0 || (t.mode == protocol.CheckParameter && len(result.Purged) == 0) {
-			return changeset.AttachedReceipt{}, nil
+			// The server has only sampled these, so it must also prove a group of the publisher's choice.
+			sampled := slices.DeleteFunc(slices.Clone(offer.Objects), func(object content.Object) bool {
+				return isAbsent[object] || object.Size <= protocol.MaxFullyCheckedSize
+			})
+			return changeset.AttachedReceipt{}, t.spotCheck(ctx, sampled)
 		}
 	}
 	return changeset.AttachedReceipt{}, fmt.Errorf("no final answer to offerCount=%d offers", maxOfferCount)

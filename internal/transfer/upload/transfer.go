@@ -284,7 +284,7 @@ func (t *transfer) spotCheck(ctx context.Context, objects []content.Object) erro
 	for _, position := range rand.Perm(len(objects)) {
 		if object := objects[position]; object.Size > 0 {
 			if err := t.batch.ReadSpan(ctx, t.mirror, object, content.AlignSpan(object.Size, rand.Int64N(object.Size), 1)); err != nil {
-				return fmt.Errorf("signed a receipt, but failed the spot check: %w", err)
+				return fmt.Errorf("confirmed its copy, but failed the spot check: %w", err)
 			}
 			break
 		}

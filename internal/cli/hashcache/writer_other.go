@@ -1,0 +1,10 @@
+//go:build !linux
+
+package hashcache
+
+import (
+	"errors"
+	"os"
+)
+
+func isOpenForWriting(*os.File) (bool, error) { return false, errors.ErrUnsupported }

@@ -1,0 +1,32 @@
+package source
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+func TestWriteThroughAMappingIsDetectedAndNeverCached(t *testing.T) {
+	path, options := filepath.Join(writeTree(t, map[string]string{"data": "data"}), "data"), Options{CacheDirectory: t.TempDir()}
+	writable, err := os.OpenFile(path, os.O_RDWR, 0)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, writable.Close()) }()
+	mapping, err := unix.Mmap(int(writable.Fd()), 0, len("data"), unix.PROT_WRITE, unix.MAP_SHARED)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, unix.Munmap(mapping)) }()
+	copy(mapping, "Data")
+	time.Sleep(50 * time.Millisecond) // The change time is now old enough for the cache.
+	tree, _ := scanPath(t, path, options)
+	copy(mapping, "DATA")
+	if err := tree.CheckUnchanged(t.Context()); err == nil {
+		t.Error("CheckUnchanged missed the write")
+	}
+	if tree, _ = scanPath(t, path, options); getFirstFile(tree).BLAKE3 != content.DescribeBytes(mapping).ID {
+		t.Error("the next scan has the hash from before the write")
+	}
+}

@@ -1,0 +1,210 @@
+package source
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// keyScanVersion must rise whenever the search finds more keys, so that cached files are searched again.
+const keyScanVersion = 1
+
+// Scan gives each file its hashes, compares it with its checksums, and searches it for private keys, in one read.
+// It skips a file that it has scanned before, or that is unchanged since the cache got its hashes.
+// It returns each file's first private key and its Ed25519 keys, in the order of the files.
+func (t *Tree) Scan(ctx context.Context) (keys []PrivateKey, _ error) {
+	err := t.visitFiles(ctx, func(ctx context.Context, file File) error {
+		if file.BLAKE3 != (signing.Hash{}) {
+			return nil
+		}
+		if err := t.origin.scanFile(ctx, &file); err != nil {
+			return err
+		}
+		if len(file.PrivateKeys) > 0 {
+			t.hasKeys.Store(true)
+		}
+		t.options.reportScanned(1, 0)
+		return t.files.set(file.Name, file)
+	})
+	if err != nil || !t.hasKeys.Load() {
+		return nil, err
+	}
+	for file, err := range t.ListFiles() {
+		if err != nil {
+			return nil, err
+		}
+		for _, block := range file.PrivateKeys {
+			keys = append(keys, PrivateKey{Name: file.Name, PEM: block})
+		}
+	}
+	return keys, nil
+}
+
+// visitFiles calls visit concurrently with each file, until one call fails.
+func (t *Tree) visitFiles(ctx context.Context, visit func(context.Context, File) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	workerCount := t.origin.getConcurrency()
+	files := make(chan File, workerCount)
+	for range workerCount {
+		group.Go(func() error {
+			for file := range files {
+				if err := context.Cause(groupContext); err != nil {
+					return err
+				}
+				if err := visit(groupContext, file); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	group.Go(func() error {
+		defer close(files)
+		for file, err := range t.ListFiles() {
+			if err != nil {
+				return err
+			}
+			select {
+			case files <- file:
+			case <-groupContext.Done():
+				return context.Cause(groupContext)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// useCached gives file the hashes of a cache entry, unless that leaves something to read it for.
+func useCached(file *File, facts hashcache.Facts, options Options) bool {
+	isUnproven := func(expected checksum) bool {
+		return expected.Algorithm != "sha256" || !bytes.Equal(expected.Digest, facts.SHA256[:])
+	}
+	if options.Rehashes || facts.KeyScanVersion != keyScanVersion || slices.ContainsFunc(file.Checksums, isUnproven) {
+		return false
+	}
+	file.BLAKE3, file.SHA256 = facts.BLAKE3, facts.SHA256
+	options.reportScanned(0, file.Size)
+	return true
+}
+
+// scanContents reads file from contents, and fills in its hashes and keys. Only a zip, bzip2 or Zstandard
+// file above blockBytes needs more than its first and last bytes from random.
+func scanContents(ctx context.Context, file *File, contents io.Reader, random io.ReaderAt, options Options) (hashcache.Facts, error) {
+	scanner := newKeyScanner(random, file.Size)
+	consumers := []consumer{
+		scanner.scanContents,
+		hashWithBLAKE3(&file.BLAKE3, file.Size),
+		func(contents io.Reader) (err error) {
+			file.SHA256, err = computeSHA256(contents)
+			return err
+		},
+	}
+	digests := make([][]byte, len(file.Checksums))
+	for index, expected := range file.Checksums {
+		if expected.Algorithm != "sha256" {
+			consumers = append(consumers, func(contents io.Reader) error {
+				hasher := hashConstructors[expected.Algorithm]()
+				_, err := io.Copy(hasher, contents)
+				digests[index] = hasher.Sum(nil)
+				return err
+			})
+		}
+	}
+	byteCount, err := consumeContents(ctx, reportingReader{io.LimitReader(contents, file.Size+1), options}, scanner, consumers)
+	switch {
+	case err != nil:
+		return hashcache.Facts{}, cmp.Or(context.Cause(ctx), fmt.Errorf("read %q: %w", file.Name, err))
+	case byteCount != file.Size:
+		return hashcache.Facts{}, newChangedError(file.Name, "it no longer has size=%d", file.Size)
+	}
+	for index, expected := range file.Checksums {
+		actual := digests[index]
+		if actual == nil {
+			actual = file.SHA256[:]
+		}
+		if !bytes.Equal(actual, expected.Digest) {
+			return hashcache.Facts{}, fmt.Errorf("%w: %q has %s=%x, but %s lists %x", ErrInvalid, file.Name, expected.Algorithm, actual, expected.ListName, expected.Digest)
+		}
+	}
+	facts := hashcache.Facts{BLAKE3: file.BLAKE3, SHA256: file.SHA256}
+	if file.PrivateKeys = scanner.blocks; len(file.PrivateKeys) == 0 {
+		facts.KeyScanVersion = keyScanVersion
+	}
+	return facts, nil
+}
+
+// consumeContents runs the consumers of a large file in parallel, and those of a small one in turn, from memory.
+func consumeContents(ctx context.Context, contents io.Reader, scanner *keyScanner, consumers []consumer) (byteCount int64, _ error) {
+	if scanner.file.Size() >= blockBytes {
+		return fanOut(ctx, contents, consumers)
+	}
+	block, _ := blockPool.Get().(*[blockBytes]byte)
+	defer blockPool.Put(block)
+	count, err := readBlock(contents, block)
+	scanner.file = io.NewSectionReader(bytes.NewReader(block[:count]), 0, int64(count))
+	for _, consume := range consumers {
+		if err == nil {
+			err = consume(bytes.NewReader(block[:count]))
+		}
+	}
+	return int64(count), err
+}
+
+func computeSHA256(contents io.Reader) (digest signing.Hash, _ error) {
+	hasher := sha256.New()
+	_, err := io.Copy(hasher, contents)
+	hasher.Sum(digest[:0])
+	return digest, err
+}
+
+func hashWithBLAKE3(id *content.ID, size int64) consumer {
+	return func(contents io.Reader) error {
+		*id, _ = content.BuildTree(discardedTree{}, contents, size) // It fails only for too few bytes, which the caller counts.
+		return nil
+	}
+}
+
+// discardedTree lets [content.BuildTree] compute only the ID.
+type discardedTree struct{}
+
+func (discardedTree) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
+
+// reportingReader passes the size of each read to [Options.OnScanned].
+type reportingReader struct {
+	source  io.Reader
+	options Options
+}
+
+func (r reportingReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	r.options.reportScanned(0, int64(count))
+	return count, err
+}
+
+// checkBytes fails unless contents has the bytes of file, which has been scanned.
+func checkBytes(ctx context.Context, file File, contents io.Reader) error {
+	var id content.ID
+	byteCount, err := fanOut(ctx, contents, []consumer{hashWithBLAKE3(&id, file.Size)})
+	if err != nil {
+		return fmt.Errorf("read %q: %w", file.Name, err)
+	}
+	if byteCount != file.Size || id != file.BLAKE3 {
+		return newChangedError(file.Name, "its bytes differ from those that were read before")
+	}
+	return nil
+}
+
+func newChangedError(name, format string, arguments ...any) error {
+	return fmt.Errorf("%q changed after it was listed: %s", name, fmt.Sprintf(format, arguments...))
+}
