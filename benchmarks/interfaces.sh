@@ -7,7 +7,7 @@
 #
 # LIBRARY_CASES and PYTHON_CASES select cases of benchmarks/library and of python/benchmark_data_set.py.
 set -euo pipefail
-: "${PYTHON:=.tools/environment/bin/python}" "${LIBRARY_CASES=Walk ReadFiles WalkDir}" "${PYTHON_CASES=cat cat_ranges get glob}"
+: "${PYTHON:=.tools/environment/bin/python}" "${LIBRARY_CASES=Walk ReadFiles WalkDir Read}" "${PYTHON_CASES=cat cat_ranges get glob}"
 work=$(mktemp -d -p /dev/shm)
 package=$(mktemp -d)
 trap 'rm -r "$work" "$package"' EXIT

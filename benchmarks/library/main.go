@@ -56,22 +56,41 @@ func readFiles(ctx context.Context, r *run) error {
 	}, client.ReadFilesOptions{})
 }
 
-func walkDirectory(_ context.Context, r *run) error {
-	return fs.WalkDir(r.snapshot, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+// walkDirectory returns a case that calls readFile for one file after another.
+func walkDirectory(readFile func(files fs.FS, name string) (int64, error)) func(context.Context, *run) error {
+	return func(_ context.Context, r *run) error {
+		return fs.WalkDir(r.snapshot, ".", func(name string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			byteCount, err := readFile(r.snapshot, name)
+			r.addFile(byteCount)
 			return err
-		}
-		data, err := fs.ReadFile(r.snapshot, name)
-		r.addFile(int64(len(data)))
-		return err
-	})
+		})
+	}
 }
 
-var cases = map[string]func(context.Context, *run) error{"Walk": listFiles, "ReadFiles": readFiles, "WalkDir": walkDirectory}
+func readWhole(files fs.FS, name string) (int64, error) {
+	data, err := fs.ReadFile(files, name)
+	return int64(len(data)), err
+}
+
+func readInBlocks(files fs.FS, name string) (int64, error) {
+	file, err := files.Open(name)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }()
+	return io.Copy(io.Discard, struct{ io.Reader }{file}) // The wrapper hides WriteTo.
+}
+
+var cases = map[string]func(context.Context, *run) error{
+	"Walk": listFiles, "ReadFiles": readFiles, "WalkDir": walkDirectory(readWhole), "Read": walkDirectory(readInBlocks),
+}
 
 func measureCase(ctx context.Context, directory, name string) (err error) {
 	if cases[name] == nil {
-		return fmt.Errorf("case=%q must be Walk, ReadFiles or WalkDir", name)
+		return fmt.Errorf("case=%q must be Walk, ReadFiles, WalkDir or Read", name)
 	}
 	r := &run{startedAt: time.Now()}
 	if r.archive, err = client.Open(os.Getenv("MIRRORMESH_ARCHIVE"), client.Options{}); err != nil {
