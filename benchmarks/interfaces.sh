@@ -14,6 +14,9 @@ trap 'rm -r "$work" "$package"' EXIT
 cp -r python/mirrormesh "$package"
 cp bin/mirrormesh "$package/mirrormesh"
 
+# A new mesh names no holders until its first audits.
+while MIRRORMESH_CACHE=$work/cache bin/mirrormesh servers --json | grep '"unverified"' >/dev/null; do sleep 1; done
+
 for directory in "$@"; do
 	TIMEFORMAT="ls -r      $directory %R s"
 	time MIRRORMESH_CACHE=$work/cache bin/mirrormesh ls -r "$directory" >/dev/null
