@@ -25,6 +25,9 @@ const treeHeapBytes = 160 << 20
 
 func init() { registerCommand(newGetCommand) }
 
+// treeManifestCacheBytes hold the pages of the files in progress. The stored listing has the others.
+const treeManifestCacheBytes = 12 << 20
+
 type getOptions struct {
 	*globalOptions
 	output             string
@@ -75,6 +78,7 @@ deleted, unless the archive itself has published it.`,
 				return err
 			}
 			if options.recursive {
+				global.manifestCacheBytes = treeManifestCacheBytes
 				gctuning.SetTarget(treeHeapBytes)
 				global.listingName = formatListingName(reference)
 			}

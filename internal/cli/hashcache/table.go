@@ -1,7 +1,6 @@
 package hashcache
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
@@ -36,8 +35,8 @@ type key struct {
 type table struct {
 	file       *os.File
 	levelCount int
-	// writeMutex keeps the goroutines of this process from taking the same free slot.
-	writeMutex sync.Mutex
+	// writeMutexes keep the goroutines of this process from taking the same free slot. Its bucket selects one.
+	writeMutexes [64]sync.Mutex
 }
 
 var bucketPool = sync.Pool{New: func() any { return new([bucketSize]byte) }}
@@ -57,28 +56,25 @@ func (k key) encodeSlot(facts Facts) (slot [slotSize]byte) {
 	return slot
 }
 
-func (k key) decodeSlot(slot []byte) (Facts, bool) {
+func (k key) decodeSlot(slot [slotSize]byte) (Facts, bool) {
 	fields := slot[tagSize:]
 	facts := Facts{signing.Hash(fields), signing.Hash(fields[sha256.Size:]), fields[2*sha256.Size]}
-	if expected := k.encodeSlot(facts); !bytes.Equal(slot, expected[:]) {
+	if slot != k.encodeSlot(facts) {
 		return Facts{}, false
 	}
 	return facts, true
 }
 
-// findSlot returns the offset of the slot with the tag of k, or else of a free one, or else of a random one.
-func (t *table) findSlot(k key) (offset int64, facts Facts, isHit bool) {
+// findSlot returns the offset and the contents of the slot with the tag of k, or else of a free one, or else of a random one.
+func (t *table) findSlot(k key) (offset int64, slot [slotSize]byte) {
 	bucket := bucketPool.Get().(*[bucketSize]byte)
 	defer bucketPool.Put(bucket)
 	for level := range t.levelCount {
 		offset = k.getBucketOffset(level)
-		byteCount, _ := t.file.ReadAt(bucket[:], offset) // What cannot be read counts as free.
-		clear(bucket[byteCount:])
-		for index := range slotsPerBucket {
-			slot := bucket[index*slotSize:][:slotSize]
-			if tag := binary.LittleEndian.Uint64(slot); tag == k.tag || tag == 0 {
-				facts, isHit = k.decodeSlot(slot)
-				return offset + int64(index*slotSize), facts, isHit
+		t.readAt(bucket[:], offset)
+		for start := 0; start < slotsPerBucket*slotSize; start += slotSize {
+			if tag := binary.LittleEndian.Uint64(bucket[start:]); tag == k.tag || tag == 0 {
+				return offset + int64(start), [slotSize]byte(bucket[start:])
 			}
 		}
 	}
@@ -87,29 +83,50 @@ func (t *table) findSlot(k key) (offset int64, facts Facts, isHit bool) {
 	for level > 0 && rand.IntN(2) == 0 {
 		level--
 	}
-	return k.getBucketOffset(level) + rand.Int64N(slotsPerBucket)*slotSize, Facts{}, false
+	offset = k.getBucketOffset(level) + rand.Int64N(slotsPerBucket)*slotSize
+	t.readAt(slot[:], offset)
+	return offset, slot
+}
+
+// readAt gives zeros, which are free slots, for what it cannot read.
+func (t *table) readAt(data []byte, offset int64) {
+	byteCount, _ := t.file.ReadAt(data, offset)
+	clear(data[byteCount:])
 }
 
 func (t *table) get(k key) (Facts, bool) {
-	_, facts, isHit := t.findSlot(k)
-	return facts, isHit
+	_, slot := t.findSlot(k)
+	return k.decodeSlot(slot)
 }
 
 // put keeps what an earlier entry for the same bytes knows beyond facts.
 func (t *table) put(k key, facts Facts) {
-	t.writeMutex.Lock()
-	defer t.writeMutex.Unlock()
-	offset, previous, isHit := t.findSlot(k)
-	if isHit && previous.BLAKE3 == facts.BLAKE3 && (facts == previous || facts == Facts{BLAKE3: facts.BLAKE3}) {
-		return
+	for range slotsPerBucket {
+		offset, slot := t.findSlot(k)
+		previous, isHit := k.decodeSlot(slot)
+		if isKnown := isHit && (facts == previous || facts == Facts{BLAKE3: previous.BLAKE3}); isKnown || t.swapSlot(offset, slot, k.encodeSlot(facts)) {
+			return
+		}
 	}
-	slot := k.encodeSlot(facts)
-	_, _ = t.file.WriteAt(slot[:], offset) // A lost entry is a miss.
+}
+
+// swapSlot writes next, unless the slot has changed since it was previous.
+func (t *table) swapSlot(offset int64, previous, next [slotSize]byte) bool {
+	mutex := &t.writeMutexes[offset/bucketSize%int64(len(t.writeMutexes))]
+	mutex.Lock()
+	defer mutex.Unlock()
+	var current [slotSize]byte
+	if t.readAt(current[:], offset); current != previous {
+		return false
+	}
+	_, _ = t.file.WriteAt(next[:], offset) // A lost entry is a miss.
+	return true
 }
 
 // remove keeps the tag, since a free slot ends a search.
 func (t *table) remove(k key) {
-	if offset, _, isHit := t.findSlot(k); isHit {
+	offset, slot := t.findSlot(k)
+	if _, isHit := k.decodeSlot(slot); isHit {
 		_, _ = t.file.WriteAt(make([]byte, slotSize-tagSize), offset+tagSize) // If it fails, the caller finds the contradiction again.
 	}
 }

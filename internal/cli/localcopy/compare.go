@@ -54,22 +54,27 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 	var mutex sync.Mutex
 	comparison := Comparison{Mismatches: []Mismatch{}}
 	expectedPaths := pathSet{}
-	err := t.visitRuns(ctx, keepAll, func(ctx context.Context, directoryPath string, run []*Target) error {
+	addExpected := func(target *Target) (bool, error) {
+		if findExtra {
+			expectedPaths.addFile(target.Path)
+		}
+		return true, nil
+	}
+	err := t.visitRuns(ctx, addExpected, func(ctx context.Context, directoryPath string, run []*Target) error {
 		directory, directoryErr := t.Local.OpenRoot(directoryPath)
 		if directoryErr == nil {
 			defer func() { _ = directory.Close() }() // It is read-only.
 		}
+		var compared Comparison
 		for _, target := range run {
-			path := target.Path
 			state, err := t.compareTarget(ctx, directory, target)
+			compared.Record(target.Path, state, err)
 			t.Observer.AddDone(1, target.File.Size)
-			mutex.Lock()
-			comparison.Record(path, state, err)
-			if findExtra {
-				expectedPaths.addFile(path)
-			}
-			mutex.Unlock()
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		comparison.EqualCount += compared.EqualCount
+		comparison.Mismatches = append(comparison.Mismatches, compared.Mismatches...)
 		return nil
 	})
 	if err == nil && findExtra {

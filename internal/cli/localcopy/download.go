@@ -162,6 +162,8 @@ func (d *treeDownload) findChangedFiles(ctx context.Context, filter func(*Target
 		if directory != nil {
 			defer func() { _ = directory.Close() }() // Nothing is written through a directory handle.
 		}
+		var unchangedCount int64
+		defer func() { d.report.addUnchanged(unchangedCount) }()
 		for _, target := range run {
 			filePath, isUnchanged := target.Path, false
 			err := cmp.Or(checkLocalName(filePath), directoryErr)
@@ -173,9 +175,12 @@ func (d *treeDownload) findChangedFiles(ctx context.Context, filter func(*Target
 			switch {
 			case ctx.Err() != nil:
 				err = ctx.Err()
-			case err != nil || isUnchanged:
+			case err != nil:
 				d.Observer.AddDone(0, target.File.Size)
-				err = d.report.addResult(filePath, FileResult{IsUnchanged: isUnchanged}, err)
+				err = d.report.addResult(filePath, FileResult{}, err)
+			case isUnchanged:
+				d.Observer.AddDone(1, target.File.Size)
+				unchangedCount++
 			default:
 				err = save(ctx, target)
 			}

@@ -53,6 +53,14 @@ type report struct {
 	permanent, remote, local failureList
 }
 
+// addUnchanged counts the correct files of a run at once, since many goroutines would contend for each.
+func (r *report) addUnchanged(fileCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.summary.FileCount += fileCount
+	r.summary.UnchangedCount += fileCount
+}
+
 // addResult returns an error if the download must stop. No number of failures that concern only their own files stops it.
 func (r *report) addResult(filePath string, result FileResult, err error) error {
 	r.mutex.Lock()

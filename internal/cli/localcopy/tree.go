@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/selection"
@@ -48,41 +49,25 @@ func (t Tree) visitRuns(ctx context.Context, filter func(*Target) (bool, error),
 	var totals errgroup.Group
 	defer func() { cancelTotal(); _ = totals.Wait() }()
 	group, ctx := errgroup.WithContext(ctx)
-	// A slot of queue has a run, and a slot of queuedFiles one of its files.
-	queue, queuedFiles := make(chan []*Target, queuedFileCount), make(chan struct{}, queuedFileCount)
+	queue, queuedFiles := make(chan []*Target, queuedFileCount), semaphore.NewWeighted(queuedFileCount)
 	group.Go(func() error {
 		defer close(queue)
-		var run []*Target
-		var runBytes int64
 		isCounting := true
-		for file, err := range t.Files {
+		for run, err := range t.listRuns(filter) {
 			if err != nil {
 				return err
 			}
-			target := &Target{file, t.trimDirectory(file.Path)}
 			if isCounting {
-				t.Observer.AddTotal(1, file.Size)
-				if isCounting = len(queuedFiles) < queuedFileCount; !isCounting {
-					totals.Go(func() error { return t.countFilesAfter(totalContext, file.Path) })
+				t.Observer.AddTotal(int64(len(run)), sumSizes(run))
+			}
+			if !queuedFiles.TryAcquire(int64(len(run))) {
+				if lastPath := run[len(run)-1].File.Path; isCounting {
+					totals.Go(func() error { return t.countFilesAfter(totalContext, lastPath) })
+				}
+				if isCounting = false; queuedFiles.Acquire(ctx, int64(len(run))) != nil {
+					return ctx.Err()
 				}
 			}
-			if isKept, err := filter(target); err != nil {
-				return err
-			} else if !isKept {
-				continue
-			}
-			if len(run) > 0 && (len(run) == maxRunCount || runBytes >= maxRunBytes || path.Dir(target.Path) != path.Dir(run[0].Path)) {
-				queue <- run
-				run, runBytes = nil, 0
-			}
-			select {
-			case queuedFiles <- struct{}{}:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			run, runBytes = append(run, target), runBytes+file.Size
-		}
-		if len(run) > 0 {
 			queue <- run
 		}
 		return nil
@@ -90,9 +75,7 @@ func (t Tree) visitRuns(ctx context.Context, filter func(*Target) (bool, error),
 	for range max(minInspectorCount, runtime.GOMAXPROCS(0)) {
 		group.Go(func() error {
 			for run := range queue {
-				for range run {
-					<-queuedFiles
-				}
+				queuedFiles.Release(int64(len(run)))
 				if err := visit(ctx, path.Dir(run[0].Path), run); err != nil || ctx.Err() != nil {
 					return cmp.Or(err, ctx.Err())
 				}
@@ -101,6 +84,41 @@ func (t Tree) visitRuns(ctx context.Context, filter func(*Target) (bool, error),
 		})
 	}
 	return group.Wait()
+}
+
+func (t Tree) listRuns(filter func(*Target) (bool, error)) iter.Seq2[[]*Target, error] {
+	return func(yield func([]*Target, error) bool) {
+		var run []*Target
+		for file, err := range t.Files {
+			target, isKept := &Target{file, t.trimDirectory(file.Path)}, false
+			if err == nil {
+				isKept, err = filter(target)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if len(run) > 0 && (len(run) == maxRunCount || sumSizes(run) >= maxRunBytes || path.Dir(target.Path) != path.Dir(run[0].Path)) {
+				if !yield(run, nil) {
+					return
+				}
+				run = nil
+			}
+			if isKept {
+				run = append(run, target)
+			}
+		}
+		if len(run) > 0 {
+			yield(run, nil)
+		}
+	}
+}
+
+func sumSizes(run []*Target) (byteCount int64) {
+	for _, target := range run {
+		byteCount += target.File.Size
+	}
+	return byteCount
 }
 
 // countFilesAfter completes the total of a listing that is too long to queue, by reading it a second time.
