@@ -18,7 +18,7 @@ Only the last two were built. The others were rejected from their designs, witho
 | A levelled hash table in one file, in which keys that share a bucket share all lower ones | That allowed a mutex for each bucket of level 0. Collisions were then correlated: 518 of 2 million entries were evicted |
 | The same with an independent bucket in each level, and one mutex (chosen) | 0 of 2 million lost. 510 MiB, and 17 s to store and look up all of them on one core of a loaded machine: 4 µs for each operation |
 
-`BenchmarkTwoMillionEntries` gives the last figures. Keying the buckets by a hash of the path was rejected, since every stored file would dirty a random page, and each `syncfs` of the download would write those.
+`BenchmarkTwoMillionEntries` gives the last figures. The one mutex was then replaced by a compare-and-swap of the slot, so that an entry that is already known takes no lock. Keying the buckets by a hash of the path was rejected, since every stored file would dirty a random page, and each `syncfs` of the download would write those.
 
 ## Racy entries
 

@@ -2,8 +2,10 @@ package durable
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +18,16 @@ func HasDurableSyncfs(directory *os.File) bool {
 	var fileSystem unix.Statfs_t
 	return unix.Fstatfs(int(directory.Fd()), &fileSystem) == nil && slices.Contains(syncfsTypes, uint32(fileSystem.Type))
 }
+
+// ReportsSyncfsErrors is true from Linux 5.8. The syncfs of an earlier kernel succeeds after a failed write.
+var ReportsSyncfsErrors = sync.OnceValue(func() bool {
+	var name unix.Utsname
+	var major, minor int
+	if unix.Uname(&name) == nil {
+		_, _ = fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor) // An unknown release counts as old.
+	}
+	return major > 5 || (major == 5 && minor >= 8)
+})
 
 // SyncVolume syncs the volume of directory. It reports write errors since the opening of directory, from Linux 5.8.
 func SyncVolume(directory *os.File) error {

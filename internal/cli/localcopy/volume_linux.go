@@ -1,10 +1,8 @@
 package localcopy
 
 import (
-	"fmt"
 	"io/fs"
 	"os"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -46,18 +44,8 @@ func (v *linuxVolume) containsFile(info fs.FileInfo) bool {
 
 func (v *linuxVolume) syncAll() error { return durable.SyncVolume(v.directory) }
 
-// syncfsReportsErrors is true from Linux 5.8.
-var syncfsReportsErrors = sync.OnceValue(func() bool {
-	var system unix.Utsname
-	var major, minor int
-	if unix.Uname(&system) == nil {
-		_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor) // An unknown version counts as old.
-	}
-	return major > 5 || (major == 5 && minor >= 8)
-})
-
 func (v *linuxVolume) checkWriteback(directory *os.Root, name string) error {
-	if syncfsReportsErrors() {
+	if durable.ReportsSyncfsErrors() {
 		return nil
 	}
 	return reopenFile(directory, name, func(file *os.File) error {
