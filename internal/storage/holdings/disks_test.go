@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // faultyDisks fails or blocks the reads, writes and lookups below one directory.
@@ -347,4 +348,18 @@ func TestOnlyAnEmptyOrOwnDirectoryBecomesADisk(t *testing.T) {
 	h.setLayout()
 	requireError(t, other.Disks().Prepare(h.directories[0], true), nil)
 	h.waitForState(objectstore.DiskOffline)
+}
+
+func TestKnownIssueOfflineDiskKeepsUncertifiedUploads(t *testing.T) {
+	h := newDiskHarness(t).setLayout()
+	h.upload(h.newObjects(60, 100)...)
+	h.faults.setHook(func(string) error { return syscall.EIO })
+	h.waitForState(objectstore.DiskOffline)
+	h.expirePins()
+	h.faults.hook.Store(nil)
+	h.waitForState(objectstore.DiskOnline)
+	h.expirePins()
+	requireError(t, h.Scrub(t.Context()), nil)
+	orphanCount := len(listStored(h.directories[0]))
+	knownissue.ExpectFailure(t, orphanCount == 0, "orphanCount=%d objects outlast their pin", orphanCount)
 }
