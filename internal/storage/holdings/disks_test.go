@@ -67,8 +67,10 @@ func (f *faultyDisks) Sync(paths []string) error                         { retur
 func (f *faultyDisks) CountInodes(string) (freeCount, totalCount uint64) { return 0, 0 }
 
 func (f *faultyDisks) DiskSpace(path string) (availableBytes, totalBytes int64, _ error) {
-	totalBytes = cmp.Or(f.sizes[path], 1<<40)
-	availableBytes = totalBytes
+	availableBytes, totalBytes = f.sizes[path], f.sizes[path]
+	if totalBytes == 0 {
+		return 1 << 40, 1 << 40, nil
+	}
 	for _, name := range listStored(path) {
 		if info, err := os.Stat(name); err == nil {
 			availableBytes -= objectstore.Footprint(info.Size())
