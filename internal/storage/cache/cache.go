@@ -172,6 +172,7 @@ func (c *Cache) Prefetch(object content.Object, offset int64, fetch FetchFunc) (
 	return func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		found.frequency = max(found.frequency, c.convertReadCount(1)) // A late reader may still come.
 		c.unpinLocked(found)
 	}, isStarted, nil
 }

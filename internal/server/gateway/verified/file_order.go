@@ -3,6 +3,7 @@ package verified
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // maxListedCount is above the 10,000 files that rclone lists ahead of its reads.
-const maxListedCount = 16384
+const maxListedCount, maxTreeCount = 16384, 64
 
 var errWalkEnded = errors.New("the walk has ended")
 
@@ -24,6 +25,8 @@ type fileOrder struct {
 	// listed is keyed by path, and last is its newest entry.
 	listed *simplelru.LRU[string, *listedFile]
 	last   *listedFile
+	// trees are the directories of the recent recursive listings, at whose end a client stops.
+	trees *simplelru.LRU[string, struct{}]
 }
 
 type listedFile struct {
@@ -33,11 +36,17 @@ type listedFile struct {
 
 func newFileOrder(catalog lookup.Catalog) *fileOrder {
 	listed, _ := simplelru.NewLRU[string, *listedFile](maxListedCount, nil) // It fails only for a size below 1.
-	return &fileOrder{Catalog: catalog, listed: listed, last: new(listedFile)}
+	trees, _ := simplelru.NewLRU[string, struct{}](maxTreeCount, nil)
+	return &fileOrder{trees: trees, Catalog: catalog, listed: listed, last: new(listedFile)}
 }
 
 // List implements [lookup.Catalog].
 func (o *fileOrder) List(ctx context.Context, query lookup.ListQuery, visit func(lookup.ListEntry) error) error {
+	if query.IsRecursive {
+		o.mutex.Lock()
+		o.trees.Add(query.Directory, struct{}{})
+		o.mutex.Unlock()
+	}
 	return o.Catalog.List(ctx, query, func(entry lookup.ListEntry) error {
 		if !query.IsRecursive && !entry.IsDirectory {
 			added := &listedFile{file: entry.File}
@@ -55,6 +64,12 @@ func (o *fileOrder) List(ctx context.Context, query lookup.ListQuery, visit func
 func (o *fileOrder) visitFilesAfter(ctx context.Context, first lookup.File, visit func(lookup.File) bool, wait func() bool) {
 	o.mutex.Lock()
 	current, isListed := o.listed.Peek(first.Path)
+	query := lookup.ListQuery{Epoch: first.ResolvedEpoch, AfterName: first.Path, IsRecursive: true}
+	for _, tree := range o.trees.Keys() { // The newest is the last.
+		if name, isBelow := strings.CutPrefix(first.Path, tree+"/"); isBelow {
+			query.Directory, query.AfterName = tree, name
+		}
+	}
 	o.mutex.Unlock()
 	for isRunning := isListed; isRunning; {
 		if next := current.next.Load(); next == nil {
@@ -64,7 +79,7 @@ func (o *fileOrder) visitFilesAfter(ctx context.Context, first lookup.File, visi
 		}
 	}
 	if !isListed {
-		_ = o.Catalog.List(ctx, lookup.ListQuery{Epoch: first.ResolvedEpoch, AfterName: first.Path, IsRecursive: true}, func(entry lookup.ListEntry) error {
+		_ = o.Catalog.List(ctx, query, func(entry lookup.ListEntry) error {
 			if !visit(entry.File) {
 				return errWalkEnded
 			}

@@ -133,6 +133,12 @@ func TestPrefetchFollowsSequentialReadsAndNoOthers(t *testing.T) {
 				}
 			}
 		}, 50 + 20, 1},
+		"one listed tree among others": {fileCount, fileBytes, func(s *simulation) {
+			_ = s.Catalog().List(s.t.Context(), lookup.ListQuery{Directory: "000", IsRecursive: true}, func(lookup.ListEntry) error { return nil })
+			for index := range 20 {
+				s.readFile(index)
+			}
+		}, 6, 1},
 		"random files": {10 * fileCount, fileBytes, func(s *simulation) {
 			for range fileCount / 4 {
 				s.readFile(random.IntN(10 * fileCount))
