@@ -111,15 +111,14 @@ func submitChange(ctx context.Context, c *session.Client, change changeset.Chang
 	byteCount := len(signing.Encode(change))
 	sender := &changeSender{client: c, link: options.link, byteCount: byteCount, restartTimeout: func() { timer.Reset(timeout) }}
 	// Every server that is asked forwards the change, so an early hedge slows the epoch that it waits for.
-	// Large changes go to different servers, which shares the work of checking and forwarding them.
 	plan := session.AskPlan{
 		ExpectedDuration: c.Genesis.Policy.RoundTimeout + time.Duration(byteCount)*time.Second/expectedChangeBytesPerSecond,
-		IsRandom:         sender.isLarge(),
 	}
 	var rejectionEpoch atomic.Pointer[uint64]
 	var rejectionText string
 	for retryCount := 0; ; retryCount++ {
 		delay := backoff.ComputeDelay(session.FirstRetryDelay, session.MaxRetryDelay, retryCount)
+		plan.IsRandom = sender.isLarge() && retryCount > 0 // A random server may have a slow link, over which it forwards the change.
 		s := &submission{client: c, sender: sender, change: change, verifier: options.verifier, rejectionEpoch: &rejectionEpoch}
 		outcome, err := session.AskFirst(submitContext, c, plan, s.submitTo)
 		if isFinal, rejection := s.getRejection(); err != nil && isFinal {

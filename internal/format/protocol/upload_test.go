@@ -2,7 +2,9 @@ package protocol_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,7 +15,11 @@ import (
 )
 
 func newUploadHeader(objects []content.Object, included ...uint32) protocol.UploadHeader {
-	offer := protocol.UploadOffer{Server: signing.NewKeyFromSeed([32]byte{2}).Public(), LastValidEpoch: 1000, Objects: objects}
+	return newRelayedHeader(objects, nil, included...)
+}
+
+func newRelayedHeader(objects []content.Object, sources [][]uint32, included ...uint32) protocol.UploadHeader {
+	offer := protocol.UploadOffer{Server: signing.NewKeyFromSeed([32]byte{2}).Public(), LastValidEpoch: 1000, Objects: objects, Sources: sources}
 	return protocol.UploadHeader{Offer: signing.Sign(signing.NewKeyFromSeed([32]byte{1}), signing.Hash{3}, offer), Included: included}
 }
 
@@ -36,9 +42,13 @@ func TestLargestUploadFitsItsLimits(t *testing.T) {
 	for index := range objects {
 		objects[index].Size, indexes[index] = content.MaxObjectSize, uint32(index)
 	}
-	header, err := protocol.ReadUploadHeader(bytes.NewReader(protocol.EncodeUploadHeader(newUploadHeader(objects, indexes...))))
-	if err == nil {
-		_, err = header.Verify(signing.Hash{3})
+	var err error
+	for _, largest := range []protocol.UploadHeader{
+		newUploadHeader(objects, indexes...), newRelayedHeader(objects, slices.Repeat([][]uint32{{1 << 20, 1 << 21, 1 << 22}}, len(objects))),
+	} {
+		header, readErr := protocol.ReadUploadHeader(bytes.NewReader(protocol.EncodeUploadHeader(largest)))
+		_, verifyErr := header.Verify(signing.Hash{3})
+		err = errors.Join(err, readErr, verifyErr)
 	}
 	if size := len(signing.Encode(protocol.UploadResult{Missing: indexes})); err != nil || size > protocol.MaxUploadResultSize {
 		t.Errorf("err=%v resultSize=%d", err, size)
@@ -52,6 +62,9 @@ func TestInvalidUploadHeaderNamesTheCause(t *testing.T) {
 		"size=-1":          newUploadHeader([]content.Object{{Size: -1}}),
 		"index=2":          newUploadHeader(uploadObjects, 2),
 		"index=1":          newUploadHeader(uploadObjects, 1, 1),
+		"objectCount=2":    newRelayedHeader(uploadObjects, [][]uint32{{1}}),
+		"includes none":    newRelayedHeader(uploadObjects, [][]uint32{{1}, {1}}, 0),
+		"sourceCount=4":    newRelayedHeader(uploadObjects, [][]uint32{{1}, {1, 2, 3, 4}}),
 	} {
 		if _, err := header.Verify(signing.Hash{3}); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("err=%v, expected it to name %s", err, cause)
