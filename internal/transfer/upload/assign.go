@@ -91,16 +91,11 @@ func (c *collector) newAssignment() assignment {
 // waits for substitutes, the result delivers when they may be used. Otherwise it is nil.
 func (c *collector) assignHolders(ctx context.Context) (substitutionTimer <-chan time.Time) {
 	a := c.newAssignment()
-	for _, t := range c.starved {
-		for _, index := range t.itemIndexes {
-			// The first repetition has the same items, and so replaces the holder's job.
-			if c.starvationCounts[t.server] < maxStarvationCount || !a.hasEnoughCandidates(int(index)) {
-				a.assign(int(index), t.server)
-			}
-		}
-	}
-	c.starved = nil
+	// A starved holder gets another try beside the backups. After that the publisher's own bytes precede further backups.
+	a.assignStarved(func(count int) bool { return count >= maxStarvationCount })
 	a.assignRanked()
+	a.assignStarved(func(count int) bool { return count < maxStarvationCount })
+	c.starved = nil
 	for _, serverIndex := range c.stalledServers {
 		a.isUsable[serverIndex] = false
 	}
@@ -160,6 +155,17 @@ func (a assignment) addHolder(index int, serverIndex placement.ServerIndex) {
 		a.candidates[index], a.holders[index] = append(a.candidates[index], operator), append(a.holders[index], serverIndex)
 		a.states[index].offered = append(a.states[index].offered, serverIndex)
 		a.loads[serverIndex].byteCount += a.Items[index].Object.Size
+	}
+}
+
+// assignStarved offers the items that lack receipts again to the starved holders whose starvation count isSelected accepts.
+func (a assignment) assignStarved(isSelected func(count int) bool) {
+	for _, t := range a.starved {
+		for _, index := range t.itemIndexes {
+			if isSelected(a.starvationCounts[t.server]) && !a.rule.IsMetBy(a.states[index].signers) {
+				a.assign(int(index), t.server)
+			}
+		}
 	}
 }
 

@@ -134,7 +134,7 @@ func (t *transfer) callJob(ctx context.Context, query string) (protocol.UploadRe
 	return t.exchange(request)
 }
 
-// cancelJob ends a job that is not needed, since the holder's repair would fetch the same bytes beside it.
+// cancelJob ends a job whose bytes another upload, or the holder's repair, is about to deliver.
 func (t *transfer) cancelJob(ctx context.Context, id string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallTimeout)
 	defer cancel()

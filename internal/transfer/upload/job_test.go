@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -31,7 +33,7 @@ type relayingMesh struct {
 	// isWithholding, if not nil, says which servers pass nothing on.
 	isWithholding func(serverIndex uint32) bool
 	pushedBytes   atomic.Int64
-	// copies has a storedCopy for each receipted object, and jobs a *fakeJob for each ID.
+	// copies has a storedCopy for each receipted object, and jobs a *fakeJob for each ID, and for each server and list.
 	copies, jobs sync.Map
 }
 
@@ -43,6 +45,7 @@ type storedCopy struct {
 type fakeJob struct {
 	receivedBytes atomic.Int64
 	ctx           context.Context
+	cancel        context.CancelFunc
 	done          chan struct{}
 	response      *http.Response
 	err           error
@@ -87,6 +90,9 @@ func (m *relayingMesh) RoundTrip(request *http.Request) (*http.Response, error) 
 	if query := request.URL.Query(); query.Has(protocol.JobParameter) {
 		value, _ := m.jobs.Load(query.Get(protocol.JobParameter))
 		job := value.(*fakeJob)
+		if query.Has(protocol.CancelParameter) {
+			job.cancel()
+		}
 		select {
 		case <-job.done:
 			return job.response, job.err
@@ -103,6 +109,10 @@ func (m *relayingMesh) RoundTrip(request *http.Request) (*http.Response, error) 
 		return nil, err
 	}
 	offer, _ := header.Offer.DecodeUnverified()
+	listKey := fmt.Sprint(offer.Server, changeset.HashObjects(offer.Objects))
+	if earlier, isKnown := m.jobs.Load(listKey); isKnown {
+		earlier.(*fakeJob).cancel()
+	}
 	if len(header.Included) > 0 {
 		defer func() { m.pushedBytes.Add(body.(*bodyReader).writtenBytes) }()
 	}
@@ -110,9 +120,10 @@ func (m *relayingMesh) RoundTrip(request *http.Request) (*http.Response, error) 
 	if err != nil || response.StatusCode != http.StatusOK || len(offer.Sources) == 0 {
 		return response, err
 	}
-	ctx := request.Context() // It ends with the transfer.
-	job := &fakeJob{ctx: ctx, done: make(chan struct{})}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
+	job := &fakeJob{ctx: ctx, cancel: cancel, done: make(chan struct{})}
 	m.jobs.Store(request.URL.Query().Get(protocol.UploadIDParameter), job)
+	m.jobs.Store(listKey, job)
 	go m.runJob(ctx, job, request.URL.Host, offer)
 	return newResponse(protocol.UploadResult{ReceivedBytes: new(int64)}), nil
 }
@@ -132,6 +143,7 @@ func (m *relayingMesh) forward(request *http.Request, header protocol.UploadHead
 
 func (m *relayingMesh) runJob(ctx context.Context, job *fakeJob, host string, offer protocol.UploadOffer) {
 	defer close(job.done)
+	defer job.cancel()
 	var header protocol.UploadHeader
 	var byteCount int64
 	var readers []io.Reader
@@ -149,6 +161,9 @@ func (m *relayingMesh) runJob(ctx context.Context, job *fakeJob, host string, of
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "http://"+host+"?"+peerParameter, nil)
 	request.ContentLength = int64(len(protocol.EncodeUploadHeader(header))) + byteCount
 	job.response, job.err = m.forward(request, header, io.MultiReader(readers...)) //nolint:bodyclose // The publisher closes it.
+	if ctx.Err() != nil {
+		job.response, job.err = newResponse(protocol.UploadResult{Missing: header.Included}), nil //nolint:bodyclose // As above.
+	}
 }
 
 func TestPublisherSendsEachByteOnceUnlessHoldersWithholdIt(t *testing.T) {

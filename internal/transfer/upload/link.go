@@ -196,6 +196,13 @@ func (f *Flow) recordRead(byteCount int64) (addedBytes int64) {
 	return max(addedBytes, 0)
 }
 
+// describe returns the bytes written, and whether the link has no other request.
+func (f *Flow) describe() (writtenBytes int64, isAlone bool) {
+	f.link.mutex.Lock()
+	defer f.link.mutex.Unlock()
+	return f.writtenBytes, len(f.link.flows) == 1
+}
+
 // WaitForTurn pauses a write while a priority request needs the link. It calls onPause periodically meanwhile.
 func (f *Flow) WaitForTurn(ctx context.Context, onPause func()) {
 	isYielding := func() bool {

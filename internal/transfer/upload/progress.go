@@ -56,12 +56,16 @@ func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, re
 }
 
 // pollHolder asks the holder how much of the request with id it has read, whenever no write shows
-// progress. Socket buffers and proxies take megabytes at once.
-func (t *transfer) pollHolder(ctx context.Context, flow *Flow, id string) {
+// progress. Socket buffers and proxies take megabytes at once. It cancels the request to a slow feeder.
+func (t *transfer) pollHolder(ctx context.Context, flow *Flow, id string, cancel context.CancelCauseFunc) {
+	isFeederSlow := t.newFeederCheck(flow)
 	for readBytes := int64(0); readBytes < flow.size || t.batch.isRelayed; {
 		sentByteCount := t.sentByteCount.Load()
 		if wakeup.Sleep(ctx, pollInterval) != nil {
 			return
+		}
+		if isFeederSlow() {
+			cancel(errSlowFeeder)
 		}
 		if t.sentByteCount.Load() > sentByteCount {
 			continue

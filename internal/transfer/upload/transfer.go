@@ -142,7 +142,7 @@ func (t *transfer) pushItems(ctx context.Context, header protocol.UploadHeader) 
 func (t *transfer) relayItems(ctx context.Context, header protocol.UploadHeader, reportStall func()) (protocol.UploadResult, error) {
 	result, err := t.post(ctx, header)
 	if err == nil && result.ReceivedBytes != nil {
-		if result, err = t.awaitJob(ctx, t.id, reportStall); err != nil && ctx.Err() != nil {
+		if result, err = t.awaitJob(ctx, t.id, reportStall); errors.Is(err, errStarved) || (err != nil && ctx.Err() != nil) {
 			t.cancelJob(ctx, t.id)
 		}
 	}
@@ -206,14 +206,17 @@ func (t *transfer) post(ctx context.Context, header protocol.UploadHeader) (resu
 	defer func() { flow.Finish(err == nil) }()
 	id := cryptorand.Text()
 	t.id = id
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	requestContext, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	if t.batch.FetchProgress != nil && (size > progressQuantum || t.batch.isRelayed) {
-		pollContext, cancel := context.WithCancel(ctx)
-		var poller sync.WaitGroup
-		defer poller.Wait()
-		defer cancel()
-		poller.Go(func() { t.pollHolder(pollContext, flow, id) })
+		poller.Go(func() { t.pollHolder(requestContext, flow, id, cancel) })
 	}
-	return t.sendRequest(ctx, header, flow, id)
+	if result, err = t.sendRequest(requestContext, header, flow, id); err != nil && errors.Is(context.Cause(requestContext), errSlowFeeder) {
+		err = errSlowFeeder
+	}
+	return result, err
 }
 
 func (t *transfer) sendRequest(ctx context.Context, header protocol.UploadHeader, flow *Flow, id string) (protocol.UploadResult, error) {

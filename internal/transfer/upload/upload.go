@@ -144,6 +144,7 @@ type collector struct {
 	slots                          chan struct{}
 	transfers                      sync.WaitGroup
 	pace                           pace
+	trials                         feederTrials
 }
 
 func (b Batch) newCollector() *collector {
@@ -346,6 +347,9 @@ func (c *collector) record(next event) {
 	case errors.Is(next.err, errStarved):
 		c.starved = append(c.starved, t)
 		c.starvationCounts[t.server]++
+		if errors.Is(next.err, errSlowFeeder) {
+			c.stalledServers = append(c.stalledServers, t.server)
+		}
 	default:
 		c.failures[t.mirror.ID] = fmt.Errorf("mirror %s: %w", t.mirror.URL, next.err)
 		c.Link.loads.recordOutcome(t.mirror.ID, true)
