@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
@@ -46,14 +47,16 @@ func (r *Request) TryReadmit(response bandwidth.Response) bool {
 	return true
 }
 
-// admittedRouteClasses holds the POST routes that a busy link never refuses, with the class of their responses.
-var admittedRouteClasses = map[string]pacing.Class{
-	protocol.UploadRoute: pacing.Reserved, protocol.RelayRoute: pacing.Reserved, protocol.ChangesRoute: pacing.Reserved, challenge.Route: pacing.Verifying,
+// admittedRoutes holds the POST routes that a busy link never refuses, and describes each write of their responses.
+var admittedRoutes = map[string]bandwidth.Response{
+	protocol.UploadRoute: {Class: pacing.Reserved}, protocol.ChangesRoute: {Class: pacing.Reserved}, challenge.Route: {Class: pacing.Verifying},
+	// A relay is paced and counted as the largest read, so it yields to all others.
+	protocol.RelayRoute: {Class: pacing.Verifying, ReadBytes: content.MaxObjectSize, IsFile: true},
 }
 
 // IsAlwaysAdmitted reports whether a POST of path is never refused for lack of bandwidth.
 func IsAlwaysAdmitted(path string) bool {
-	_, ok := admittedRouteClasses[path]
+	_, ok := admittedRoutes[path]
 	return ok
 }
 

@@ -66,8 +66,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request
 
 // serveFallback paces the responses of Config.Fallback.
 func (s *Server) serveFallback(r *Request, writer http.ResponseWriter, httpRequest *http.Request) {
-	if class, isAdmitted := admittedRouteClasses[r.Path]; isAdmitted && httpRequest.Method == http.MethodPost {
-		writer = &admittedResponseWriter{writer, pacedExchange{exchange: r.exchange, ctx: r.Context, limiter: s.config.Bandwidth, writeClass: class, writesFiles: r.Path == protocol.RelayRoute}}
+	if write, isAdmitted := admittedRoutes[r.Path]; isAdmitted && httpRequest.Method == http.MethodPost {
+		writer = &admittedResponseWriter{writer, pacedExchange{exchange: r.exchange, ctx: r.Context, limiter: s.config.Bandwidth, write: write}}
 	} else {
 		r.startPacing()
 		if err := r.admitMetadata(); err != nil {

@@ -21,9 +21,8 @@ type pacedExchange struct {
 	ctx         context.Context
 	limiter     *bandwidth.Limiter
 	reportsLoad bool
-	// writeClass is the class of each write without hasLength. With writesFiles it counts against the monthly cap.
-	writeClass  pacing.Class
-	writesFiles bool
+	// write describes each write without hasLength, except for its size.
+	write bandwidth.Response
 
 	// These are the results of the last admission.
 	flow          *bandwidth.Flow
@@ -39,7 +38,7 @@ type pacedExchange struct {
 
 // startPacing makes r send through its pacedExchange.
 func (r *Request) startPacing() {
-	r.paced = pacedExchange{exchange: r.exchange, ctx: r.Context, limiter: r.server.config.Bandwidth, reportsLoad: strings.HasPrefix(r.Path, "/v1/"), writeClass: pacing.Plain}
+	r.paced = pacedExchange{exchange: r.exchange, ctx: r.Context, limiter: r.server.config.Bandwidth, reportsLoad: strings.HasPrefix(r.Path, "/v1/"), write: bandwidth.Response{Class: pacing.Plain}}
 	r.exchange = &r.paced
 	if r.Socket != nil {
 		r.Socket.MayUseReserve.Store(r.paced.reportsLoad)
@@ -75,7 +74,8 @@ func (e *pacedExchange) sendParts(length int64, send func(offset, length int64) 
 	}
 	flow := e.flow
 	if !e.hasLength {
-		flow = e.limiter.NewFlow(bandwidth.Response{Class: e.writeClass, SizeBytes: length, IsFile: e.writesFiles})
+		e.write.SizeBytes = length
+		flow = e.limiter.NewFlow(e.write)
 	}
 	for sentBytes < length && e.err == nil {
 		var partLength int64
