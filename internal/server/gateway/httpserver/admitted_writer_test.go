@@ -22,7 +22,7 @@ func TestRateCapCoversAnswersToSavesAndChallenges(t *testing.T) {
 		config.Bandwidth = bandwidth.New(bandwidth.Config{BytesPerSecond: bytesPerSecond})
 		config.Fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(answer) })
 	})
-	for _, route := range []string{protocol.UploadRoute, protocol.ChangesRoute, challenge.Route} {
+	for _, route := range []string{protocol.UploadRoute, protocol.RelayRoute, protocol.ChangesRoute, challenge.Route} {
 		startedAt := time.Now()
 		if response := server.Fetch(http.MethodPost, route); response.Status != http.StatusOK || len(response.Body) != len(answer) {
 			t.Fatalf("%s: status=%d size=%d, expected 200 and %d", route, response.Status, len(response.Body), len(answer))
