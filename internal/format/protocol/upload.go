@@ -43,7 +43,7 @@ const (
 	// CancelParameter with JobParameter ends the fetch first. The server keeps what it has.
 	CancelParameter = "cancel"
 	// MaxUploadSources is the largest number of sources of one object.
-	MaxUploadSources = 3
+	MaxUploadSources = 6
 	// MaxUploadObjects is the largest number of objects in one offer.
 	MaxUploadObjects = 5000
 	// MaxUploadHeaderSize bounds an encoded [UploadHeader], in bytes.

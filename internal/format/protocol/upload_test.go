@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
@@ -44,7 +45,7 @@ func TestLargestUploadFitsItsLimits(t *testing.T) {
 	}
 	var err error
 	for _, largest := range []protocol.UploadHeader{
-		newUploadHeader(objects, indexes...), newRelayedHeader(objects, slices.Repeat([][]uint32{{1 << 20, 1 << 21, 1 << 22}}, len(objects))),
+		newUploadHeader(objects, indexes...), newRelayedHeader(objects, slices.Repeat([][]uint32{slices.Repeat([]uint32{membership.MaxServerCount - 1}, protocol.MaxUploadSources)}, len(objects))),
 	} {
 		header, readErr := protocol.ReadUploadHeader(bytes.NewReader(protocol.EncodeUploadHeader(largest)))
 		_, verifyErr := header.Verify(signing.Hash{3})
@@ -64,7 +65,7 @@ func TestInvalidUploadHeaderNamesTheCause(t *testing.T) {
 		"index=1":          newUploadHeader(uploadObjects, 1, 1),
 		"objectCount=2":    newRelayedHeader(uploadObjects, [][]uint32{{1}}),
 		"includes none":    newRelayedHeader(uploadObjects, [][]uint32{{1}, {1}}, 0),
-		"sourceCount=4":    newRelayedHeader(uploadObjects, [][]uint32{{1}, {1, 2, 3, 4}}),
+		"sourceCount=7":    newRelayedHeader(uploadObjects, [][]uint32{{1}, {1, 2, 3, 4, 5, 6, 7}}),
 	} {
 		if _, err := header.Verify(signing.Hash{3}); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("err=%v, expected it to name %s", err, cause)

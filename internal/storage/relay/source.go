@@ -26,7 +26,7 @@ import (
 
 const (
 	// maxResponseCount bounds the responses in progress. Each has a buffer of sendBufferSize and one open file.
-	maxResponseCount = 1024
+	maxResponseCount = 2048
 	sendBufferSize   = 64 << 10
 	// A response looks for bytes that have not arrived at growing intervals, for up to idleTimeout.
 	firstPollInterval = 2 * time.Millisecond

@@ -23,7 +23,7 @@ const (
 	// maxStarvationCount is the count from which the publisher sends the bytes to a holder itself.
 	maxStarvationCount = 2
 	// maxRefetchFactor times the size of an offer bounds the progress that a holder can claim.
-	maxRefetchFactor = protocol.MaxUploadSources + 1
+	maxRefetchFactor = 4
 )
 
 // errStarved means that a holder works, but that its sources do not supply it.

@@ -17,6 +17,8 @@ const (
 	// one goes to each holder with its offer, which saves round trips and costs about as much as the offers.
 	minRelayedBytes   = 64 << 10
 	offerBytesPerItem = 256
+	// Up to maxSmallBytes, round trips decide the time of a batch, and not links. It goes to every ranked holder at once, in one hop from its feeder.
+	maxSmallBytes = 2 << 20
 	// assumedLinkMbit stands in for a link rate that is not certified.
 	assumedLinkMbit = 100
 	// A transfer is predicted to spend setupRoundTripCount round trips on its requests and on slow start.
@@ -25,12 +27,12 @@ const (
 	connectionWindowBytes = 3 << 20
 )
 
-func (b Batch) isWorthRelaying() bool {
-	savedBytes := int64(0)
+// measureSavedBytes returns what the publisher saves for each relayed copy.
+func (b Batch) measureSavedBytes() (savedBytes int64) {
 	for _, item := range b.Items {
 		savedBytes += item.Object.Size - offerBytesPerItem
 	}
-	return savedBytes > minRelayedBytes
+	return savedBytes
 }
 
 // router decides which holders are the first to receive an item, and from where. It has one round of an [assignment].
@@ -140,7 +142,7 @@ func (r *router) listWaitingServers(index int) []placement.ServerIndex {
 	})
 }
 
-// linkHolders makes holders a chain behind origins, fast links first and then near ones. Each gets its predecessor as its first source, and
+// linkHolders makes holders a tree behind origins, fast links first and then near ones. Each gets its parent as its first source, and
 // then the others, since any of them may become the feeder. Once the item has a receipt, each reads from an origin.
 func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex) {
 	slices.SortStableFunc(holders, func(left, right placement.ServerIndex) int {
@@ -151,7 +153,7 @@ func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex
 		var sources []uint32
 		candidates := slices.Concat(origins, holders)
 		upstream := origins
-		if len(r.states[index].signerServers) == 0 {
+		if len(r.states[index].signerServers) == 0 && !r.isSmall {
 			upstream = candidates[:len(origins)+position]
 		}
 		if len(upstream) > 0 {
@@ -199,7 +201,7 @@ func (r *router) startTransfers(ctx context.Context, isRetry bool) {
 		for start := 0; start < len(whole.itemIndexes); start += protocol.MaxUploadObjects {
 			end := min(start+protocol.MaxUploadObjects, len(whole.itemIndexes))
 			t := &transfer{batch: r.collector, server: whole.server, mirror: whole.mirror, itemIndexes: whole.itemIndexes[start:end], isRetry: isRetry}
-			if t.predictedDuration = (protocol.MaxUploadSources + 1) * setupRoundTripCount * r.findRoundTrip(""); r.Members.Servers[t.server].LinkMbit > 0 {
+			if t.predictedDuration = time.Duration(r.rule.OperatorCount) * setupRoundTripCount * r.findRoundTrip(""); r.Members.Servers[t.server].LinkMbit > 0 {
 				t.predictedDuration += computeTransferTime(r.loads[t.server].byteCount, r.linkMbits[t.server])
 			}
 			if whole.sources != nil {

@@ -179,8 +179,8 @@ func TestOnlyCheckedReceiptsCountAndBackupsAreMinimal(t *testing.T) {
 		behaviors            []behavior
 		expectedContactCount int32
 	}{
-		"all honest":   {nil, 4},
-		"all slow":     {slices.Repeat([]behavior{slow}, 12), 4},
+		"all honest":   {nil, 7},
+		"all slow":     {slices.Repeat([]behavior{slow}, 12), 7},
 		"three paused": {[]behavior{paused, paused, paused}, 7},
 		"all paused":   {slices.Repeat([]behavior{paused}, 7), 11},
 		"five faulty":  {[]behavior{offline, paused, wrongSignature, storesNothing, storesNothing}, 9},
