@@ -1,0 +1,79 @@
+# Bulk downloads
+
+The author and every tester of this work are models. *Quiet* figures are from an otherwise idle machine of 32 cores. *Local* ones are single runs
+on a shared machine with a load average of 20 to 250, and only show the order of magnitude. All use `benchmarks/data-sets.sh` and a link of 4 Gbit/s.
+
+## Problem
+
+At e4dcea33, `get -r` took 5.5 to 12.2 s for `large`, 2.9 to 3.3 s for `mixed` and 4.1 to 4.3 s for `chunks` (quiet). There were three causes.
+
+- Each file was a job, a goroutine and a request: 18 CPU-s at the client for 37,000 files.
+- A large file had an in-order window of 32 MiB. A holder at 200 ms needs 1.7 s for its first MiB, so no distant one was ever worth asking.
+- A server's reported free rate included the reader's own use of it, so a reader should settle near half of each link. I derived that, and did not measure it alone.
+
+## The roofline
+
+The link carries about 490 MB/s. The limits of 2.1, 1.3 and 0.7 s count only that. A new client also needs:
+
+| Step | Seconds |
+|---|---|
+| The first contact, and a freshness certificate from voters on three continents | 0.13 to 0.2 |
+| The first answer of the listing | 0.03 |
+| Slow start inside the region, with about 40 connections | 0.15 |
+| The last request, and the last sync and rename | 0.1 |
+
+That gives 1.8 s for `mixed` and 1.2 s for `chunks`.
+
+`large` has only 7 holders. With one seed, `eu` had a single one, of 2,000 Mbit/s, and `asia` had three with 3,000 together. The rest must come from other regions.
+A new TCP connection from a server with BBR delivered 11 KB × 2^(t/RTT) after its first byte, so 64 connections fill a 2,000 Mbit/s link after 0.7 s from `us`, and after 1.4 s from `asia`.
+That seed's limit is therefore about 3.0 s from either region, and 4.7 s from `eu` without distant holders. 3 s holds only for files whose holders are luckier.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep a job for each file, and join requests in the transport | Not built. It keeps a goroutine and a timer for each file, and each job would judge its lateness without knowing its position in the response |
+| HTTP pipelining of today's requests | Not built. It needs no new route, and audits would cover it. But it has 400 bytes of headers, a write and for repair a signature for each file, and proxies serialize it |
+| A POST with thousands of IDs | Not built. It leaves the server's own connection loop, and needs limits on request bodies. 100 IDs fit in a URL, and are already 1 MB of chunks |
+| A backlog in front of today's jobs (chosen) | Local: `chunks` 6.6 to 2.5 s and 18.6 to 5.7 CPU-s, without writing; `large` 15.1 to 3.5 s |
+
+A batch of several parts is a job with one candidate. At the line where a job would start a second request, it returns its parts instead. So it has no rules of its own
+for silence, refusals or the budget. A part that no holder delivers becomes an ordinary job, which gives the ordinary errors.
+
+## What went wrong on the way
+
+| Version | Symptom | Change |
+|---|---|---|
+| 6f1f61dc | `chunks` was limited by its feeder, which waited for the scheduler's mutex behind 5,300 batches of 70 KB | New parts go to a list of their own; a batch waits until it is full; reports are for each socket read. Together, local: 590 batches, 6.9 to 3.3 CPU-s |
+| 6f1f61dc | The third download of `large` in a minute made it popular, and its pieces went through caches: 5.4 s against 3.1 | Caches only when the holder reports a wait |
+| 6f1f61dc | A 2,000 Mbit/s server was measured at 30 MB/s while the reader's own link was full, and then got too few requests to correct that | A backlog ignores measured rates below the stated one |
+| 6f1f61dc | Hedges in the middle of a download spent the budget, and the last pieces waited 0.4 s for `oc` | Paid hedges only when no part waits, and then for any response that another holder would beat |
+| d0d899a2 | 520 MiB for `chunks` | The list of a holder that was never chosen retained every finished part, and its output: 190 MiB |
+| 92286dea | With a full link, 250 to 420 connections. Each was so slow that the emulator's one goroutine became the limit | Below |
+
+## How many requests
+
+The first rule admitted reservations of 3 times the measured rate. Its reservations used the measured round trip, which includes the queue that they cause, and
+a small request on a new connection reserved almost nothing. Both admitted more requests when the link was already full.
+
+Quiet, three seeds, at fcf2a473 on the branch `bulk-sweep`. The gains are those of a server, and of the link without and with delay.
+
+| Gains | `mixed`, `eu` | `large`, `asia` | `chunks`, `eu` |
+|---|---|---|---|
+| 2; 3 to 1.5 | 2.41, 2.37, 2.60 | 3.26, 3.36, 3.06 | 1.61, 2.08, 2.04 |
+| 1.4; 5 to 1.5 | 2.56, 2.76, 2.81 | 3.31, 3.11, 3.13 | 1.75, 1.90, 2.14 |
+| 2; 5 to 2.5 | 2.34, 2.38, 2.93 | 3.12, 3.20, 3.39 | 1.73, 1.91, 1.88 |
+| 1.4; 2 to 1.25 | 2.09, 2.29, 2.14 | 3.65, 3.81, 3.31 | 1.55, 2.12, 2.01 |
+
+No gain suits both shapes: `large` needs an early start at distant holders, and `mixed` few connections. I then tried a gain of 1.5 whenever headers were 10 ms above the shortest round trip.
+On a loaded machine that collapsed to 7 requests and 70 MB/s, because delay from other causes lowered the measured rate, which lowered the requests.
+Distant requests in slow start also took the whole limit for seconds, and left the near holder idle.
+
+The chosen rule keeps the gain constant, and uses delay only to stop opening connections. That cannot collapse. Requests inside the region ignore the others.
+
+## Other measurements
+
+| Case | Result |
+|---|---|
+| 100 GB, sparse, from 4 servers on loopback, of which 2 stopped after 10 s; the bytes were discarded | 34 s, with a heap of at most 129 MiB (local) |
+| `benchmarks/joining-server.sh` on ext4 | 10,200 files/s; rsync without a sync 8,900 (local) |
