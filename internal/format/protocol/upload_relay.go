@@ -15,11 +15,6 @@ const (
 	MaxRelayRanges = 512
 	// MaxRelayRequestSize bounds a signed and encoded [RelayRequest], in bytes.
 	MaxRelayRequestSize = 32 << 10
-	// MaxRelayStripes bounds RelayRequest.StripeCount.
-	MaxRelayStripes = 16
-	// RelayBlockSize is the unit in which ranges are divided among stripes, in bytes. It is the initial receive
-	// window: a larger block would make the connections pass through slow start one after another.
-	RelayBlockSize = 64 << 10
 )
 
 // RelayRange is the bytes of an object from Start up to End.
@@ -29,14 +24,11 @@ type RelayRange struct {
 	Start, End int64
 }
 
-// RelayRequest asks a server for objects that a publisher has offered to it. Each range is divided into
-// blocks from its start. The answer has, range by range, the blocks whose number modulo StripeCount is StripeIndex.
+// RelayRequest asks a server for objects that a publisher has offered to it. The answer has the ranges in order.
 type RelayRequest struct {
 	// Server is the addressee.
-	Server      signing.PublicKey `cbor:"1,keyasint"`
-	Ranges      []RelayRange      `cbor:"2,keyasint"`
-	StripeIndex int64             `cbor:"3,keyasint"`
-	StripeCount int64             `cbor:"4,keyasint"`
+	Server signing.PublicKey `cbor:"1,keyasint"`
+	Ranges []RelayRange      `cbor:"2,keyasint"`
 }
 
 // MessageType implements [signing.Message].
@@ -46,9 +38,6 @@ func (RelayRequest) MessageType() string { return "relay-request/1" }
 func (r RelayRequest) Validate() error {
 	if len(r.Ranges) > MaxRelayRanges {
 		return fmt.Errorf("relay request: rangeCount=%d must be at most %d", len(r.Ranges), MaxRelayRanges)
-	}
-	if r.StripeIndex < 0 || r.StripeIndex >= r.StripeCount || r.StripeCount > MaxRelayStripes {
-		return fmt.Errorf("relay request: stripeIndex=%d must be less than stripeCount=%d, which is at most %d", r.StripeIndex, r.StripeCount, MaxRelayStripes)
 	}
 	for _, requested := range r.Ranges {
 		if requested.Start < 0 || requested.Start > requested.End || requested.End > content.MaxObjectSize {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
@@ -28,13 +29,20 @@ func newUploadService(n *node, s *Services, routes *http.ServeMux) *uploadServic
 		_, isActive := s.catalog.FindOperator(key)
 		return isActive && key != n.key.Public() && !s.transport.IsBlocked(key)
 	}
+	findMember := func(key signing.PublicKey) membership.Server {
+		members := s.Ledger.Current().Members
+		if index, isMember := members.FindServer(key); isMember {
+			return members.Servers[index]
+		}
+		return membership.Server{}
+	}
 	findPeer := func(serverIndex uint32) (download.Mirror, bool) {
 		servers := s.Auditor.Snapshot().Servers
 		if uint64(serverIndex) >= uint64(len(servers)) {
 			return download.Mirror{}, false
 		}
 		server := servers[serverIndex]
-		return download.Mirror{ID: server.Key, URL: server.PublicURL}, server.PublicURL != "" && isPeer(server.Key)
+		return download.Mirror{ID: server.Key, URL: server.PublicURL, Region: findMember(server.Key).Region}, server.PublicURL != "" && isPeer(server.Key)
 	}
 	isBlocked := func(id content.ID) bool {
 		record, _, _ := s.Ledger.LookupID(id) // A new object has no path, and the list may name its ID.
@@ -46,7 +54,13 @@ func newUploadService(n *node, s *Services, routes *http.ServeMux) *uploadServic
 	}}
 	uploads := receiver.New(receiver.Config{
 		ArchiveID: s.ArchiveID, Key: n.key, Policy: s.policy, Ledger: s.Ledger, Storage: s.Holdings, Inbound: s.inbound, Logger: n.logger, Metrics: s.metrics,
-		Fetcher: &relay.Fetcher{ArchiveID: s.ArchiveID, Key: n.key, HTTPClient: httpClient, FindPeer: findPeer, Inbound: s.inbound},
+		Fetcher: &relay.Fetcher{
+			ArchiveID: s.ArchiveID, Key: n.key, HTTPClient: httpClient, FindPeer: findPeer, Inbound: s.inbound,
+			GetLink: func() (string, int) {
+				server := findMember(n.key.Public())
+				return server.Region, server.LinkMbit
+			},
+		},
 	})
 	routes.Handle("POST "+protocol.UploadRoute, uploads)
 	routes.Handle("POST "+protocol.RelayRoute, relay.NewSource(relay.SourceConfig{

@@ -2,9 +2,11 @@ package relay
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -20,15 +22,19 @@ import (
 )
 
 const (
-	// connectionBytes is about what one connection delivers in a round trip. Smaller objects share a
-	// request of that size, and a larger object gets a stripe for each such part.
-	connectionBytes = 4 << 20
-	// maxConnectionCount bounds the connections of one fetch.
-	maxConnectionCount = 32
-	receiveBufferSize  = 64 << 10
+	// requestBytes is about what one connection delivers in a round trip. Smaller objects share a request of that size, and a larger one is divided.
+	requestBytes = 2 << 20
+	// A fetch requests what this server's link carries in a few round trips to its source. More would only fill that link's queue.
+	regionalWindowDuration, remoteWindowDuration = 150 * time.Millisecond, time.Second
+	minConnectionCount, maxConnectionCount       = 2, 32
+	// wholeWindow is the sum of the shares that the running tasks of a fetch may have.
+	wholeWindow = 1 << 20
+	// maxPieceCount bounds the buffers of all fetches. Without one, a large object is read from a single connection.
+	maxPieceCount     = 64
+	receiveBufferSize = 64 << 10
 )
 
-// Fetcher reads the objects of an offer from the sources that it names. All fields but Inbound are required.
+// Fetcher reads the objects of an offer from the sources that it names. All fields but Inbound are required. It is safe for concurrent use.
 type Fetcher struct {
 	ArchiveID signing.Hash
 	Key       signing.PrivateKey
@@ -36,7 +42,36 @@ type Fetcher struct {
 	HTTPClient *http.Client
 	// FindPeer returns the address of the server with an index in the membership, if that may be contacted.
 	FindPeer func(serverIndex uint32) (download.Mirror, bool)
-	Inbound  *inbound.Limiter
+	// GetLink returns this server's certified region and link rate, each of which may be zero.
+	GetLink func() (region string, linkMbit int)
+	Inbound *inbound.Limiter
+
+	pieceCount atomic.Int64
+}
+
+// computeWindow returns the bytes that a fetch may have requested from source.
+func (f *Fetcher) computeWindow(source download.Mirror) int64 {
+	region, linkMbit := f.GetLink()
+	duration := remoteWindowDuration
+	if region != "" && region == source.Region {
+		duration = regionalWindowDuration
+	}
+	windowBytes := int64(float64(linkMbit) * 1e6 / 8 * duration.Seconds())
+	return min(max(cmp.Or(windowBytes, math.MaxInt64), minConnectionCount*requestBytes), maxConnectionCount*requestBytes)
+}
+
+// openRanges uses up to connectionCount connections. Several need a single range.
+func (f *Fetcher) openRanges(ctx context.Context, source *peer, ranges []protocol.RelayRange, connectionCount int64) (_ io.ReadCloser, release func()) {
+	for {
+		usedCount := f.pieceCount.Load()
+		count := min(connectionCount, maxPieceCount-usedCount)
+		if count < 2 {
+			return f.openStream(ctx, source, ranges...), func() {}
+		}
+		if f.pieceCount.CompareAndSwap(usedCount, usedCount+count) {
+			return f.openPieces(ctx, source, ranges[0], count), func() { f.pieceCount.Add(-count) }
+		}
+	}
 }
 
 // Progress describes a running fetch.
@@ -53,17 +88,18 @@ type task struct {
 	byteCount int64
 }
 
-func (t *task) countStripes() int64 {
-	if len(t.indexes) > 1 {
-		return 1
-	}
-	return min(max(1, t.byteCount/connectionBytes), protocol.MaxRelayStripes)
+func (t task) countConnections() int64 {
+	return (min(t.byteCount, t.source.windowBytes) + requestBytes - 1) / requestBytes
+}
+
+// computeShare returns the task's part of wholeWindow.
+func (t task) computeShare() int64 {
+	return max(wholeWindow*min(t.byteCount, t.source.windowBytes)/t.source.windowBytes, wholeWindow/maxConnectionCount)
 }
 
 // outcome is the end of a task, whose indexes are those of the objects that it has not stored.
 type outcome struct {
 	task
-	connectionCount int64
 	// isRefused means that the source has failed in a way that a repetition would not change.
 	isRefused bool
 	// err is a failure of this server's storage.
@@ -92,16 +128,16 @@ func (f *Fetcher) Fetch(ctx context.Context, upload *holdings.Upload, offer prot
 	defer cancel()
 	state := &fetch{Fetcher: f, upload: upload, objects: offer.Objects, progress: progress}
 	state.enqueueObjects(state.resolveSources(offer.Sources))
-	outcomes, connectionCount := make(chan outcome), int64(0)
+	outcomes, usedShare := make(chan outcome), int64(0)
 	progressTime, progressBytes := time.Now(), int64(0)
-	for len(state.queue) > 0 || connectionCount > 0 {
-		for ; len(state.queue) > 0 && connectionCount+state.queue[0].countStripes() <= maxConnectionCount; state.queue = state.queue[1:] {
+	for len(state.queue) > 0 || usedShare > 0 {
+		for ; len(state.queue) > 0 && usedShare+state.queue[0].computeShare() <= wholeWindow; state.queue = state.queue[1:] {
 			next := state.queue[0]
-			connectionCount += next.countStripes()
+			usedShare += next.computeShare()
 			tasks.Go(func() { outcomes <- state.runTask(ctx, next) })
 		}
 		ended := <-outcomes
-		connectionCount -= ended.connectionCount
+		usedShare -= ended.computeShare()
 		if byteCount := progress.ReceivedBytes.Load(); byteCount > progressBytes || len(ended.indexes) == 0 {
 			progressTime, progressBytes = time.Now(), byteCount
 		}
@@ -129,7 +165,7 @@ func (f *fetch) resolveSources(serverIndexes [][]uint32) (indexes []uint32) {
 		for _, serverIndex := range serverIndexes[index] {
 			if peers[serverIndex] == nil {
 				if mirror, isFound := f.FindPeer(serverIndex); isFound {
-					peers[serverIndex] = &peer{Mirror: mirror}
+					peers[serverIndex] = &peer{Mirror: mirror, progress: f.progress, windowBytes: f.computeWindow(mirror)}
 				}
 			}
 			if source := peers[serverIndex]; source != nil {
@@ -150,7 +186,7 @@ func (f *fetch) enqueueObjects(indexes []uint32) {
 		}
 		source, size := f.sources[index][0], f.objects[index].Size
 		position, isOpen := openTasks[source]
-		if !isOpen || f.queue[position].byteCount+size > connectionBytes || len(f.queue[position].indexes) == protocol.MaxRelayRanges {
+		if !isOpen || f.queue[position].byteCount+size > requestBytes || len(f.queue[position].indexes) == protocol.MaxRelayRanges {
 			position, f.queue = len(f.queue), append(f.queue, task{source: source})
 			openTasks[source] = position
 		}
@@ -174,7 +210,7 @@ func (f *fetch) replaceSource(ended outcome, isStopping bool) {
 }
 
 func (f *fetch) runTask(ctx context.Context, next task) outcome {
-	result := outcome{task: next, connectionCount: next.countStripes()}
+	result := outcome{task: next}
 	if ctx.Err() != nil {
 		return result
 	}
@@ -203,10 +239,11 @@ func (f *fetch) receiveObjects(ctx context.Context, upload *holdings.Upload, res
 	for position, index := range result.indexes {
 		ranges[position] = protocol.RelayRange{ID: f.objects[index].ID, Start: offsets[index], End: f.objects[index].Size}
 	}
-	source, err := f.openStream(ctx, result.source, ranges, result.connectionCount)
-	defer func() { source.close(len(result.indexes) == 0) }()
-	body := bufio.NewReaderSize(f.Inbound.LimitReader(ctx, progressReader{source, f.progress}), receiveBufferSize)
-	isOpen := err == nil
+	source, release := f.openRanges(ctx, result.source, ranges, result.countConnections())
+	defer release()
+	defer func() { _ = source.Close() }()
+	body := bufio.NewReaderSize(source, receiveBufferSize)
+	var err error
 	for err == nil && len(result.indexes) > 0 {
 		index := result.indexes[0]
 		if f.objects[index].Size > 0 { // Until a byte arrives, the received part of the object stays available to the publisher.
@@ -219,22 +256,8 @@ func (f *fetch) receiveObjects(ctx context.Context, upload *holdings.Upload, res
 			result.indexes = result.indexes[1:]
 		}
 	}
-	switch {
-	case err == nil || source.ctx.Err() != nil || errors.Is(err, holdings.ErrPartLost):
-	case !isOpen || source.err != nil || errors.Is(err, content.ErrMismatch):
-		result.isRefused = true
-	default:
+	_, isSourceError := errors.AsType[sourceError](err)
+	if result.isRefused = errors.Is(err, errRefused) || errors.Is(err, content.ErrMismatch); !result.isRefused && !isSourceError && !errors.Is(err, holdings.ErrPartLost) {
 		result.err = err
 	}
-}
-
-type progressReader struct {
-	source   io.Reader
-	progress *Progress
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	r.progress.ReceivedBytes.Add(int64(count))
-	return count, err
 }

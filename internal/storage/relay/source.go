@@ -26,7 +26,7 @@ import (
 
 const (
 	// maxResponseCount bounds the responses in progress. Each has a buffer of sendBufferSize and one open file.
-	maxResponseCount = 1024
+	maxResponseCount = 2048
 	sendBufferSize   = 64 << 10
 	// A response looks for bytes that have not arrived at growing intervals, for up to idleTimeout.
 	firstPollInterval = 2 * time.Millisecond
@@ -76,7 +76,7 @@ func (s *Source) ServeHTTP(response http.ResponseWriter, httpRequest *http.Reque
 	err = stream.flush()
 	for _, requested := range request.Ranges {
 		if err == nil {
-			err = stream.sendRange(requested, request.StripeIndex, request.StripeCount)
+			err = stream.sendRange(requested)
 		}
 	}
 	_ = stream.flush() // After any error, the requester finds the body short.
@@ -128,21 +128,13 @@ func (s *sender) closeFile() {
 	}
 }
 
-func (s *sender) sendRange(requested protocol.RelayRange, stripeIndex, stripeCount int64) error {
+// sendRange waits for the offer of the object too, which may arrive after the requester's.
+func (s *sender) sendRange(requested protocol.RelayRange) error {
 	defer s.closeFile()
-	for start := requested.Start + stripeIndex*protocol.RelayBlockSize; start < requested.End; start += stripeCount * protocol.RelayBlockSize {
-		if s.config.IsBlocked(requested.ID) {
-			return fmt.Errorf("object %s is blocked", requested.ID)
-		}
-		if err := s.sendBlock(requested.ID, start, min(start+protocol.RelayBlockSize, requested.End)); err != nil {
-			return err
-		}
+	id, offset, end := requested.ID, requested.Start, requested.End
+	if s.config.IsBlocked(id) {
+		return fmt.Errorf("object %s is blocked", id)
 	}
-	return nil
-}
-
-// sendBlock waits for the offer of id too, which may arrive after the requester's.
-func (s *sender) sendBlock(id content.ID, offset, end int64) error {
 	for pollCount, progressTime := 0, time.Now(); offset < end; {
 		if s.file == nil && s.config.Offers.contains(id) {
 			s.file, _ = s.config.Open(id) // An unreadable object counts as one that has not arrived.

@@ -7,10 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -18,117 +17,212 @@ import (
 )
 
 const (
-	// A stream ends if its source sends no header for headerTimeout, or nothing on any stream of the fetch for silenceTimeout.
+	// A request ends if its source sends no header for headerTimeout, or nothing for any request of the fetch for silenceTimeout.
 	// The first is shorter, so that a holder has replaced a paused source before its own requesters give up.
 	headerTimeout  = 2 * time.Second
 	silenceTimeout = 3 * time.Second
 )
 
-var errSilent = errors.New("the source is silent")
+var (
+	errSilent = errors.New("the source is silent")
+	// errRefused marks a failure of a source that came at once, and that a repetition would not change.
+	errRefused = errors.New("the source refuses")
+)
+
+// sourceError is a failure of a source, and not of this server's storage.
+type sourceError struct{ error }
+
+func (e sourceError) Unwrap() error { return e.error }
 
 // peer is a source of one fetch.
 type peer struct {
 	download.Mirror
+	progress    *Progress
+	windowBytes int64
 	// progressTime is that of the last byte from it.
 	progressTime atomic.Pointer[time.Time]
 }
 
-func (p *peer) measureSilence() time.Duration {
-	if progressTime := p.progressTime.Load(); progressTime != nil {
-		return time.Since(*progressTime)
-	}
-	return silenceTimeout
-}
-
-// stream joins the stripes of one relay request. It has no buffer: the stripes advance in
-// parallel in the receive windows of their connections.
+// stream is the response to one relay request. Each error of Read before its end is a sourceError.
 type stream struct {
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	source *peer
-	bodies []io.ReadCloser
-	// offset counts the bytes read.
-	offset int64
-	// watchdog runs during a Read, so that a slow disk on this side is no silence.
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	source    *peer
+	body      io.ReadCloser
+	limited   io.Reader
+	startTime time.Time
+	// watchdog acts only while isWaiting, so that a slow disk or a cap on this side is no silence.
 	watchdog  *time.Timer
-	isReading atomic.Bool
-	// err is the first error of Read.
-	err error
+	isWaiting atomic.Bool
+	// remainingBytes have yet to be read.
+	remainingBytes int64
 }
 
-// openStream requests ranges over stripeCount connections. Several stripes need a single range. The caller closes the result, also after an error.
-func (f *Fetcher) openStream(ctx context.Context, source *peer, ranges []protocol.RelayRange, stripeCount int64) (*stream, error) {
-	s := &stream{source: source, bodies: make([]io.ReadCloser, stripeCount)}
+// openStream requests ranges. It reports a failure through Read.
+func (f *Fetcher) openStream(ctx context.Context, source *peer, ranges ...protocol.RelayRange) io.ReadCloser {
+	s := &stream{source: source, body: http.NoBody, startTime: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.isReading.Store(true)
-	defer s.isReading.Store(false)
-	s.watchdog = time.AfterFunc(idleTimeout, s.checkSilence)
-	s.watchdog.Reset(headerTimeout)
-	var requests errgroup.Group
-	for index := range stripeCount {
-		requests.Go(func() (err error) {
-			s.bodies[index], err = f.requestStripe(s.ctx, source.URL, protocol.RelayRequest{Server: source.ID, Ranges: ranges, StripeIndex: index, StripeCount: stripeCount})
-			return err
-		})
+	s.limited = f.Inbound.LimitReader(s.ctx, readerFunc(s.readBody))
+	for _, requested := range ranges {
+		s.remainingBytes += requested.End - requested.Start
 	}
-	return s, requests.Wait()
+	s.watchdog = time.AfterFunc(idleTimeout, s.checkSilence)
+	s.waitForSource(headerTimeout, func() {
+		if err := s.sendRequest(f, ranges); err != nil {
+			s.cancel(err)
+		}
+	})
+	return s
 }
 
-func (f *Fetcher) requestStripe(ctx context.Context, baseURL string, request protocol.RelayRequest) (io.ReadCloser, error) {
-	body := signing.Encode(signing.Sign(f.Key, f.ArchiveID, request))
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+protocol.RelayRoute, bytes.NewReader(body))
+func (s *stream) sendRequest(f *Fetcher, ranges []protocol.RelayRange) error {
+	body := signing.Encode(signing.Sign(f.Key, f.ArchiveID, protocol.RelayRequest{Server: s.source.ID, Ranges: ranges}))
+	request, err := http.NewRequestWithContext(s.ctx, http.MethodPost, s.source.URL+protocol.RelayRoute, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	httpRequest.Header["Idempotency-Key"] = nil // Not sent; lets net/http retry on a closed idle connection.
-	response, err := f.HTTPClient.Do(httpRequest)
+	request.Header["Idempotency-Key"] = nil // Not sent; lets net/http retry on a closed idle connection.
+	response, err := f.HTTPClient.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if response.StatusCode != http.StatusOK {
-		return response.Body, fmt.Errorf("relay request: status=%d", response.StatusCode)
+		return errors.Join(fmt.Errorf("relay request: status=%d", response.StatusCode), response.Body.Close())
 	}
-	return response.Body, nil
+	s.body = response.Body
+	return nil
+}
+
+func (s *stream) waitForSource(timeout time.Duration, wait func()) {
+	s.watchdog.Reset(timeout)
+	s.isWaiting.Store(true)
+	defer s.isWaiting.Store(false)
+	wait()
 }
 
 func (s *stream) checkSilence() {
-	switch remaining := silenceTimeout - s.source.measureSilence(); {
-	case !s.isReading.Load():
-	case remaining > 0:
-		s.watchdog.Reset(remaining)
-	default:
+	if !s.isWaiting.Load() {
+		return
+	}
+	if progressTime := s.source.progressTime.Load(); progressTime != nil && time.Since(*progressTime) < silenceTimeout {
+		s.watchdog.Reset(silenceTimeout - time.Since(*progressTime))
+	} else {
 		s.cancel(errSilent)
 	}
 }
 
-func (s *stream) Read(buffer []byte) (count int, _ error) {
-	body := s.bodies[s.offset/protocol.RelayBlockSize%int64(len(s.bodies))]
-	s.watchdog.Reset(silenceTimeout)
-	s.isReading.Store(true)
-	count, err := body.Read(buffer[:min(int64(len(buffer)), protocol.RelayBlockSize-s.offset%protocol.RelayBlockSize)])
-	s.isReading.Store(false)
-	if s.offset += int64(count); count > 0 {
-		s.source.progressTime.Store(new(time.Now()))
-		return count, nil // A stripe may end with its last block. Any error is repeated.
+func (s *stream) readBody(buffer []byte) (count int, err error) {
+	s.waitForSource(silenceTimeout, func() { count, err = s.body.Read(buffer[:min(int64(len(buffer)), s.remainingBytes)]) })
+	if count == 0 {
+		return 0, err
 	}
-	s.err = err
-	return 0, err
+	s.remainingBytes -= int64(count)
+	s.source.progress.ReceivedBytes.Add(int64(count))
+	s.source.progressTime.Store(new(time.Now()))
+	return count, nil // The next call repeats an error.
 }
 
-// close keeps the connections for further requests if isComplete.
-func (s *stream) close(isComplete bool) {
-	s.watchdog.Reset(silenceTimeout)
-	s.isReading.Store(true)
-	for _, body := range s.bodies {
-		if body == nil {
-			continue
-		}
-		if isComplete {
-			_, _ = body.Read(make([]byte, 1)) // It reads the end of the body.
-		}
-		_ = body.Close()
+func (s *stream) Read(buffer []byte) (int, error) {
+	if s.remainingBytes == 0 {
+		return 0, io.EOF
 	}
-	s.isReading.Store(false)
+	count, err := s.limited.Read(buffer)
+	switch {
+	case err == nil:
+		return count, nil
+	case time.Since(s.startTime) < headerTimeout:
+		return 0, sourceError{errRefused}
+	}
+	return 0, sourceError{errSilent}
+}
+
+// Close keeps the connection of a complete response.
+func (s *stream) Close() error {
+	if s.remainingBytes == 0 {
+		s.waitForSource(headerTimeout, func() { _, _ = s.body.Read(make([]byte, 1)) }) // It reads the end of the body.
+	}
+	defer s.cancel(nil)
 	s.watchdog.Stop()
-	s.cancel(nil)
+	return s.body.Close()
+}
+
+// readerFunc implements [io.Reader].
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+var piecePool = sync.Pool{New: func() any { return new([requestBytes]byte) }}
+
+// piece is the buffer of one request of a pieceReader.
+type piece struct {
+	buffer *[requestBytes]byte
+	// done is closed once data and err are set.
+	done chan struct{}
+	data []byte
+	err  error
+}
+
+// pieceReader reads one range through concurrent requests. Each drains its connection into
+// memory, because BBR takes a full receive window for the rate of the path. See journal/upload-relay.md.
+type pieceReader struct {
+	fetcher *Fetcher
+	ctx     context.Context
+	cancel  context.CancelFunc
+	source  *peer
+	// remaining is the part that has not been requested.
+	remaining protocol.RelayRange
+	pieces    []*piece
+}
+
+func (f *Fetcher) openPieces(ctx context.Context, source *peer, whole protocol.RelayRange, pieceCount int64) io.ReadCloser {
+	r := &pieceReader{fetcher: f, source: source, remaining: whole}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	for range pieceCount {
+		r.requestPiece()
+	}
+	return r
+}
+
+func (r *pieceReader) requestPiece() {
+	requested := r.remaining
+	if requested.End = min(requested.End, requested.Start+requestBytes); requested.Start == requested.End {
+		return
+	}
+	next := &piece{buffer: piecePool.Get().(*[requestBytes]byte), done: make(chan struct{})}
+	r.remaining.Start, r.pieces = requested.End, append(r.pieces, next)
+	go func() {
+		defer close(next.done)
+		body := r.fetcher.openStream(r.ctx, r.source, requested)
+		defer func() { _ = body.Close() }()
+		count, err := io.ReadFull(body, next.buffer[:requested.End-requested.Start])
+		next.data, next.err = next.buffer[:count], err
+	}()
+}
+
+func (r *pieceReader) Read(buffer []byte) (int, error) {
+	for len(r.pieces) > 0 {
+		first := r.pieces[0]
+		<-first.done
+		if len(first.data) > 0 {
+			count := copy(buffer, first.data)
+			first.data = first.data[count:]
+			return count, nil
+		}
+		if first.err != nil {
+			return 0, first.err
+		}
+		piecePool.Put(first.buffer)
+		r.pieces = r.pieces[1:]
+		r.requestPiece()
+	}
+	return 0, io.EOF
+}
+
+func (r *pieceReader) Close() error {
+	r.cancel()
+	for _, running := range r.pieces {
+		<-running.done
+		piecePool.Put(running.buffer)
+	}
+	return nil
 }

@@ -1,0 +1,110 @@
+package relay_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+)
+
+const largeSize = 20 << 20
+
+func TestBytesPassTwoHoldersBeforeThePushEnds(t *testing.T) {
+	t.Parallel()
+	holders, upload := startHolders(t), newUpload(1000, 0, 200_000, largeSize, 5)
+	holders[2].startJob(t, "job", upload, 1)
+	holders[1].startJob(t, "job", upload, 0)
+	reader, writer := io.Pipe()
+	defer func() { _ = writer.Close() }()
+	pushed := make(chan error, 1)
+	go func() { pushed <- holders[0].pushUpload(upload, reader) }()
+	_, err := writer.Write(upload.data[:largeSize/2])
+	requireNoError(t, err)
+	if result := holders[2].waitForJob(t, "job", largeSize/4); result.ReceivedBytes == nil {
+		t.Fatalf("result=%+v after half of the bytes, expected progress", result)
+	}
+	_, err = writer.Write(upload.data[largeSize/2:])
+	requireNoError(t, errors.Join(err, writer.Close(), <-pushed))
+	holders[1].requireReceipt(t, "job", upload)
+	holders[2].requireReceipt(t, "job", upload)
+	if actual := holders[0].sentBytes.Load(); actual != int64(len(upload.data)) {
+		t.Errorf("the first holder sent byteCount=%d, expected one copy of %d", actual, len(upload.data))
+	}
+}
+
+func TestFaultySourceCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	const faultOffset = 12 << 20
+	for name, test := range map[string]struct {
+		fault func(*http.Request, []byte) []byte
+		// maxRepeatedBytes bounds what the second source sends. Two requests may be in progress at the fault.
+		maxRepeatedBytes int64
+	}{
+		"dies": {func(*http.Request, []byte) []byte { panic(http.ErrAbortHandler) }, largeSize - faultOffset + 5<<20},
+		"stalls": {func(request *http.Request, data []byte) []byte {
+			<-request.Context().Done()
+			return data
+		}, largeSize - faultOffset + 5<<20},
+		"lies": {func(_ *http.Request, data []byte) []byte { return make([]byte, len(data)) }, largeSize + 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			holders, upload := startHolders(t), newUpload(largeSize, 1000)
+			holders[0].fault = func(request *http.Request, sentBytes int64, data []byte) []byte {
+				if sentBytes < faultOffset {
+					return data
+				}
+				return test.fault(request, data)
+			}
+			for _, source := range holders[:2] {
+				requireNoError(t, source.pushUpload(upload, bytes.NewReader(upload.data)))
+			}
+			holders[2].startJob(t, "job", upload, 0, 1)
+			holders[2].requireReceipt(t, "job", upload)
+			if actual := holders[1].sentBytes.Load(); actual == 0 || actual > test.maxRepeatedBytes {
+				t.Errorf("the second source sent byteCount=%d, expected 1 to %d", actual, test.maxRepeatedBytes)
+			}
+		})
+	}
+}
+
+func TestObjectWithoutAnHonestSourceEarnsNoReceipt(t *testing.T) {
+	t.Parallel()
+	holders, upload := startHolders(t), newUpload(1000, 2000)
+	holders[0].fault = func(_ *http.Request, _ int64, data []byte) []byte { return make([]byte, len(data)) }
+	requireNoError(t, holders[0].pushUpload(upload, bytes.NewReader(upload.data)))
+	holders[1].Close()
+	holders[2].startJob(t, "job", upload, holderCount, 0, 1)
+	if result := holders[2].waitForJob(t, "job", 1<<60); result.Receipt != nil || !slices.Equal(result.Missing, []uint32{0, 1}) {
+		t.Errorf("result=%+v, expected both objects missing", result)
+	}
+}
+
+func TestInterruptedJobLeavesItsOffset(t *testing.T) {
+	t.Parallel()
+	holders, upload := startHolders(t), newUpload(largeSize)
+	reader, writer := io.Pipe()
+	pushed := make(chan error, 1)
+	go func() { pushed <- holders[0].pushUpload(upload, reader) }()
+	defer func() { _, _ = writer.Close(), <-pushed }()
+	_, err := writer.Write(upload.data[:largeSize/2])
+	requireNoError(t, err)
+	for _, interrupt := range []func(){
+		func() { holders[1].startJob(t, "other", upload, holderCount) },
+		func() { _, _ = holders[1].postUpload(protocol.JobParameter+"=job&"+protocol.CancelParameter, nil) },
+	} {
+		holders[1].startJob(t, "job", upload, 0)
+		holders[1].waitForJob(t, "job", 0) // It waits for half a second.
+		for holders[0].sentBytes.Load() < largeSize/2-1<<20 {
+			holders[1].waitForJob(t, "job", 0)
+		}
+		interrupt()
+		if result := holders[1].waitForJob(t, "job", 0); result.Offsets[0] < largeSize/4 {
+			t.Errorf("result=%+v, expected an offset of at least %d", result, largeSize/4)
+		}
+	}
+}
