@@ -108,6 +108,12 @@ func (r *Removable) Probe() error {
 	return cmp.Or(r.Err(), err)
 }
 
+// IsSameDisk reports whether r has not ended, and its probes have found the same marker file as those of other.
+func (r *Removable) IsSameDisk(other *Removable) bool {
+	info, otherInfo := r.markerInfo.Load(), other.markerInfo.Load()
+	return r.Err() == nil && info != nil && otherInfo != nil && os.SameFile(*info, *otherInfo)
+}
+
 // ProbeWrites returns the error of a synced write, or of the first of directories that refuses one. Lack of space is no error.
 func (r *Removable) ProbeWrites(directories []string) error {
 	if err := r.Probe(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -126,11 +127,13 @@ func (s *Store) deleteOtherCopies(installed stagedObject) {
 			if d.lacksPrefix[id[0]].Load() || (d == installed.disk && kind != quarantineName) {
 				continue
 			}
-			if _, err := d.Lstat(formatPath(kind, id)); err != nil {
+			otherInfo, err := d.Lstat(formatPath(kind, id))
+			if err != nil {
 				continue
 			}
 			// Since the commit, a failed read may have quarantined the new copy, or another commit may have deleted it.
-			if _, err := installed.disk.Lstat(formatPath(objectsName, id)); err != nil {
+			// Since the last probe, a mount may have made both directories the same.
+			if info, err := installed.disk.Lstat(formatPath(objectsName, id)); err != nil || os.SameFile(info, otherInfo) {
 				return
 			}
 			s.Disks.moveCounts[id[0]].Add(1)

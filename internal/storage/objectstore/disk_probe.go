@@ -35,9 +35,12 @@ func (set *DiskSet) attachAll() (parts []Part) {
 
 // openDisk lists no directory of a prefix.
 func (set *DiskSet) openDisk(directory string, slot *diskSlot) (*disk, []Part, error) {
-	slot.backend = backend.NewRemovable(set.fileSystem, directory, set.options.Marker, set.options.Timeout)
-	d := &disk{Backend: slot.backend, directory: directory, removable: slot.backend, openFiles: set.home.openFiles}
-	if err := d.removable.Probe(); err != nil {
+	removable := backend.NewRemovable(set.fileSystem, directory, set.options.Marker, set.options.Timeout)
+	set.mutex.Lock()
+	slot.backend = removable
+	set.mutex.Unlock()
+	d := &disk{Backend: removable, directory: directory, removable: removable, openFiles: set.home.openFiles}
+	if err := set.probeExclusively(directory, removable); err != nil {
 		return nil, nil, err
 	}
 	var names []string
@@ -57,6 +60,21 @@ func (set *DiskSet) openDisk(directory string, slot *diskSlot) (*disk, []Part, e
 		return nil, nil, err
 	}
 	return d, parts, nil
+}
+
+// probeExclusively probes removable, and ends it if another configured directory leads to the same disk.
+func (set *DiskSet) probeExclusively(directory string, removable *backend.Removable) error {
+	if err := removable.Probe(); err != nil {
+		return err
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for otherDirectory, slot := range set.slots {
+		if otherDirectory != directory && slot.backend != nil && slot.backend.IsSameDisk(removable) {
+			removable.End(fmt.Errorf("it is the same directory as %s; check the mounts and links", otherDirectory))
+		}
+	}
+	return removable.Err()
 }
 
 // probeWrites sets writeErr, and reports whether the disk has started or stopped taking writes.

@@ -67,7 +67,7 @@ type diskSlot struct {
 	// disk is nil while the directory is offline, for the reason in err.
 	disk *disk
 	err  error
-	// backend is that of the last attempt to attach it. Only the running probe uses it.
+	// backend is that of the last attempt to attach it. Only the running probe sets it.
 	backend     *backend.Removable
 	isProbing   bool
 	outageCount int
@@ -87,6 +87,9 @@ func (set *DiskSet) Prepare(directory string, isForced bool) error {
 	err := removable.Mark(func(name string) bool {
 		return strings.HasPrefix(name, ".") || name == "lost+found" || name == temporaryName || slices.Contains(fileKinds, name)
 	}, isForced)
+	if err == nil {
+		err = set.probeExclusively(directory, removable)
+	}
 	if err == nil {
 		err = removable.ProbeWrites(listObjectDirectories())
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -40,4 +41,31 @@ func TestLookupFindsAnObjectThatMovesToADiskThatItHasTried(t *testing.T) {
 	}
 	_, err := os.Stat(objectstore.FormatObjectPath(further, object.ID))
 	requireError(t, err, nil)
+}
+
+// A move from a directory to itself would delete the only copy. A link stands in for a device at two mount points.
+func TestOneDiskAtTwoPathsLosesNoObject(t *testing.T) {
+	for _, isLinkedWhileAttached := range []bool{false, true} {
+		home, first, second, object := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "second"), newObject(1, 100)
+		store := openStore(t, home, objectstore.Options{})
+		requireError(t, errors.Join(store.Disks.Prepare(first, false), store.Disks.Prepare(second, false)), nil)
+		options := objectstore.Options{Disks: objectstore.DiskOptions{Layout: objectstore.DiskLayout{Directories: []string{first, second}, Draining: []string{home, second}}}}
+		store = openStore(t, home, options)
+		requireError(t, errors.Join(putObjects(store, 5, object), os.RemoveAll(second), os.Symlink(first, second)), nil)
+		options.Disks.Layout.Draining = []string{home, first}
+		store.Disks.SetLayout(options.Disks.Layout)
+		if !isLinkedWhileAttached {
+			store = openStore(t, home, options)
+			if disks := store.Disks.List(); (disks[1].State == objectstore.DiskOffline) == (disks[2].State == objectstore.DiskOffline) {
+				t.Errorf("disks=%+v, expected exactly one offline", disks)
+			}
+			if errors.Join(store.Disks.Prepare(first, true), store.Disks.Prepare(second, true)) == nil {
+				t.Error("Prepare = nil for both paths, expected an error for one")
+			}
+		}
+		_ = store.Rebalance(t.Context(), nil) // It fails if only draining disks are online.
+		if _, err := os.Stat(objectstore.FormatObjectPath(first, object.ID)); err != nil {
+			t.Errorf("isLinkedWhileAttached=%t: %v, expected the committed object", isLinkedWhileAttached, err)
+		}
+	}
 }
