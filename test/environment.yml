@@ -16,5 +16,6 @@ dependencies:
   - ruff
   - s3fs>=2025
   - s5cmd
+  - seaweedfs
   - xarray
   - zarr

@@ -111,13 +111,15 @@ type PublishOptions struct {
 	// AllowPurged allows content that the admins have purged.
 	AllowPurged bool
 	// Restore uploads every unchanged file to the ranked holders that lack it. Without it, only
-	// a file of which fewer than two operators confirm an intact copy is uploaded again.
+	// a file of which fewer than two operators verify a copy, or a sample of one above 4 MiB, is uploaded again.
 	Restore bool
 	// Incremental makes each batch of new paths readable by itself, as for the first import of a whole archive.
 	// Replacements and deletions follow in one epoch.
 	Incremental bool
 	// MaxListedCount, if positive, limits each list of the result to that many changed files.
 	MaxListedCount int
+	// CheckSource, if not nil, is called after the uploads and before the last change is submitted. Its error ends the call.
+	CheckSource func(context.Context) error
 	// DryRun checks everything and changes nothing.
 	DryRun bool
 	// OnProgress is called with the files and bytes that were just found saved or staged.

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 )
 
 func init() { registerCommand(newPublishCommand) }
@@ -55,11 +56,14 @@ type publishFlags struct {
 	replace, delete, keepExtra, restore        bool
 	isBag, skipSpecial, isIncremental          bool
 	allowPurged, allowPrivateKeys, rehash      bool
+	urlList                                    string
+	isAnonymous                                bool
+	temporarySpace                             config.ByteSize
 	filter                                     source.Filter
 }
 
 func newPublishCommand(global *globalOptions) *cobra.Command {
-	var flags publishFlags
+	flags := publishFlags{temporarySpace: 2 << 30}
 	command := &cobra.Command{
 		Use:   "publish SOURCE --as PATH --key FILE",
 		Short: "Save a file or a directory tree in the archive",
@@ -68,15 +72,23 @@ certified. Readers see all of its changes or none. Repeating the command is harm
 
 A replaced or deleted version stays readable by epoch and by hash until it is retired. If the
 directory in the archive has paths that SOURCE lacks, --replace needs --delete or --keep-extra.
-Version-control directories are left out, and a file with a PEM private key is refused.`,
+Version-control directories are left out, and a file with a PEM private key is refused.
+
+SOURCE may be s3://BUCKET/PREFIX, which is read with your AWS configuration. --urls replaces SOURCE.`,
 		Example: `  mirrormesh publish ./survey --as surveys/2026 --key publisher.key --certificate survey.certificate.json
   mirrormesh publish ./survey --as surveys/2026 --key publisher.key --checksums SHA256SUMS --dry-run
   mirrormesh publish ./ocean.zarr --as ocean.zarr --key publisher.key --replace --delete --exclude '*.tmp'
-  mirrormesh publish ./bag --as deposits/1234 --key publisher.key --bag`,
-		Args: cobra.ExactArgs(1),
+  mirrormesh publish ./bag --as deposits/1234 --key publisher.key --bag
+  mirrormesh publish s3://example-bucket/ds002785 --as ds002785 --key publisher.key --no-sign-request
+  mirrormesh publish --urls urls.txt --as imported --key publisher.key`,
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			sourcePath, err := flags.parseSourceArgument(command, arguments)
+			if err != nil {
+				return err
+			}
 			return flags.runWithPublisher(command, global, func(archive *client.Client, publisher *client.Publisher) error {
-				return runPublish(command, global, flags, arguments[0], archive, publisher)
+				return runPublish(command, global, flags, sourcePath, archive, publisher)
 			})
 		},
 	}
@@ -96,6 +108,9 @@ Version-control directories are left out, and a file with a PEM private key is r
 	command.Flags().StringVar(&flags.checksumList, "checksums", "", "publish the files that this sha256sum `LIST` names, after checking them")
 	command.Flags().BoolVar(&flags.isBag, "bag", false, "SOURCE is a BagIt bag: validate it first")
 	command.Flags().BoolVar(&flags.skipSpecial, "skip-special", false, "leave out special files and links that are not to a file or a directory inside SOURCE")
+	command.Flags().StringVar(&flags.urlList, "urls", "", "import the URLs in the file `LIST`: one on each line, and after a tab its name, if that is not its path")
+	command.Flags().BoolVar(&flags.isAnonymous, "no-sign-request", false, "read a public bucket without your AWS credentials")
+	command.Flags().Var(&flags.temporarySpace, "temporary-space", "store at most this `SIZE` of an import in TMPDIR; what does not fit in half of it is downloaded twice")
 	command.MarkFlagsMutuallyExclusive("checksums", "bag", "skip-special")
 	command.MarkFlagsMutuallyExclusive("delete", "keep-extra")
 	command.MarkFlagsMutuallyExclusive("bag", "exclude")
@@ -157,6 +172,9 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if !global.json && (flags.certificateFile == "" || flags.dryRun) { // Only those name every file.
 		options.MaxListedCount = maxPrintedFileCount
 	}
+	if flags.isImport(sourcePath) { // Opening an object sends no request.
+		options.CheckSource = tree.CheckUnchanged
+	}
 	files := listSourceFiles(ctx, tree, sourcePath, flags.archivePath)
 	meter := startProgress(command.ErrOrStderr(), "stored")
 	meter.AddTotal(tree.FileCount, tree.ByteCount)
@@ -166,7 +184,7 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if err != nil {
 		return err
 	}
-	if !flags.dryRun {
+	if !flags.dryRun && options.CheckSource == nil {
 		if err := tree.CheckUnchanged(ctx); err != nil {
 			return fmt.Errorf("the files are saved, but may differ from the source; repeat the command: %w", err)
 		}

@@ -10,17 +10,51 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spf13/cobra"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/remote"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
+
+// isImport reports whether the source at path is remote.
+func (f publishFlags) isImport(path string) bool {
+	return f.urlList != "" || strings.HasPrefix(path, remote.BucketScheme)
+}
+
+// parseSourceArgument returns SOURCE or the list of URLs. It refuses a flag that has no effect on that.
+func (f publishFlags) parseSourceArgument(command *cobra.Command, arguments []string) (string, error) {
+	if (f.urlList == "") != (len(arguments) == 1) {
+		return "", newUsageError("expected either SOURCE or --urls LIST")
+	}
+	path, unusedFlags := f.urlList, []string{"checksums", "bag", "skip-special", "no-sign-request"}
+	switch {
+	case path != "":
+	case f.isImport(arguments[0]):
+		path, unusedFlags = arguments[0], []string{"checksums", "bag", "skip-special"}
+	case strings.HasPrefix(arguments[0], "http://") || strings.HasPrefix(arguments[0], "https://"):
+		return "", newUsageError("SOURCE is a URL; put it in a file, and pass --urls FILE")
+	default:
+		path, unusedFlags = arguments[0], []string{"no-sign-request", "temporary-space"}
+	}
+	if index := slices.IndexFunc(unusedFlags, command.Flags().Changed); index >= 0 {
+		return "", newUsageError("--%s has no effect on the source %q", unusedFlags[index], path)
+	}
+	return path, nil
+}
 
 func (f publishFlags) openSource(ctx context.Context, path string, meter *progress) (tree *source.Tree, err error) {
 	if err := f.filter.Validate(); err != nil {
 		return nil, newUsageError("--exclude: %v", err)
 	}
 	options := source.Options{Filter: f.filter, SkipSpecial: f.skipSpecial, CacheDirectory: findCacheDirectory(), Rehashes: f.rehash, OnScanned: meter.AddDone}
+	options.TemporaryBytes, options.IsAnonymous = int64(f.temporarySpace), f.isAnonymous
 	switch {
+	case f.urlList != "":
+		return source.OpenURLList(ctx, f.urlList, options)
+	case f.isImport(path):
+		return source.OpenBucket(ctx, path, options)
 	case f.isBag:
 		tree, err = source.OpenBag(ctx, path, options)
 	case f.checksumList != "":

@@ -60,7 +60,7 @@ func readBlock(contents io.Reader, block *[blockBytes]byte) (count int, err erro
 		readCount, err = contents.Read(block[count:])
 		count += readCount
 	}
-	if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is the failure of a connection.
+	if err == io.EOF { // A wrapped io.EOF is the failure of a connection.
 		err = nil
 	}
 	return count, err
@@ -73,7 +73,8 @@ type blockReader struct {
 }
 
 func (r *blockReader) Read(buffer []byte) (int, error) {
-	for isOpen := true; len(r.unread) == 0; {
+	for len(r.unread) == 0 {
+		var isOpen bool
 		if r.unread, isOpen = <-r.queue; !isOpen {
 			return 0, io.EOF
 		}

@@ -1,5 +1,5 @@
-// Package source lists the local files that a publisher saves: a file, a directory tree, the
-// files of a sha256sum list, or a BagIt bag.
+// Package source lists and scans the files that a publisher saves: a file, a directory tree, the
+// files of a sha256sum list, a BagIt bag, the objects of an S3 prefix, or those of a list of URLs.
 //
 // Invariant: no function reads outside the directory that it is given, whatever the lists,
 // manifests or symbolic links inside it say.
@@ -43,6 +43,8 @@ type File struct {
 	Checksums []checksum
 	// Fingerprint is that from before the last read.
 	Fingerprint hashcache.Fingerprint
+	// Import is nil for a local file.
+	Import *importState
 }
 
 // GetModifiedTime returns the time at which the file was last modified when it was listed.
@@ -60,11 +62,12 @@ type Tree struct {
 	VersionControl []string
 	// omitsUnlisted is set if the tree has only the files that a checksum list names.
 	omitsUnlisted bool
-	root          *os.Root
-	files         spool[File]
-	names         nameIndex
-	options       Options
-	origin        origin
+	// root is nil for an import.
+	root    *os.Root
+	files   spool[File]
+	names   nameIndex
+	options Options
+	origin  origin
 	// hasKeys is set once a file has PrivateKeys.
 	hasKeys atomic.Bool
 }
@@ -97,6 +100,9 @@ func (t *Tree) HasOmittedFile(name string) bool {
 	if !t.omitsUnlisted && !slices.ContainsFunc(t.VersionControl, isUnder) {
 		return false
 	}
+	if t.root == nil {
+		return true
+	}
 	info, err := t.statFile(name)
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
@@ -117,6 +123,10 @@ type Options struct {
 	// CacheDirectory has the hash cache, unless it is "". Rehashes reads every file all the same.
 	CacheDirectory string
 	Rehashes       bool
+	// TemporaryBytes bounds the downloads that an import stores in TMPDIR.
+	TemporaryBytes int64
+	// IsAnonymous signs no request to a bucket.
+	IsAnonymous bool
 	// OnScanned, if not nil, is called concurrently with the progress of [Tree.Scan].
 	OnScanned func(fileCount, byteCount int64)
 }

@@ -37,6 +37,8 @@ type batchSave struct {
 	draft
 	items        []upload.Item
 	substitution *upload.Substitution
+	// checkSource, if not nil, precedes the submission.
+	checkSource func(context.Context) error
 	// stamp is that of the last receipts that were collected.
 	stamp receiptStamp
 }
@@ -55,11 +57,11 @@ func explainUploadFailure(ctx context.Context, items []upload.Item, err error) e
 }
 
 // saveBatch hashes, uploads and certifies files. body has the other fields of their publication.
-func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body changeset.Publication) (*draft, error) {
+func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body changeset.Publication, checkSource func(context.Context) error) (*draft, error) {
 	if err := describeFiles(ctx, files); err != nil {
 		return nil, err
 	}
-	save := &batchSave{draft: draft{body: body}, substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
+	save := &batchSave{draft: draft{body: body}, checkSource: checkSource, substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
 	var deletions []changeset.Operation
 	for _, file := range files {
 		if file.Action == model.ActionDelete {
@@ -155,15 +157,15 @@ func (p *publication) newBatch(members *membership.Membership, directory map[ide
 
 func (p *publication) uploadAndCertify(ctx context.Context, save *batchSave) error {
 	items := save.items
-	if len(items) == 0 {
-		return p.certifyPublication(ctx, &save.draft, nil)
-	}
 	certify := func(receipts []changeset.AttachedReceipt) error {
 		save.stamp = save.newReceiptStamp()
-		if err := checkSourceSizes(ctx, items); err != nil {
+		if err := cmp.Or(checkSourceSizes(ctx, items), runCheck(ctx, save.checkSource)); err != nil {
 			return err
 		}
 		return p.certifyPublication(ctx, &save.draft, receipts)
+	}
+	if len(items) == 0 {
+		return certify(nil)
 	}
 	if err := p.uploadSpeculatively(ctx, items, certify); !errors.Is(err, errSpeculationFailed) {
 		return err

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ func (p *publication) execute(ctx context.Context) (final *draft, _ error) {
 		case p.summary.isLarge:
 			final, err = stagePlan(ctx, p, owner)
 		default:
-			final, err = p.saveBatch(ctx, p.summary.pending, p.buildFinalBody(p.summary.used.encodedBytes))
+			final, err = p.saveBatch(ctx, p.summary.pending, p.buildFinalBody(p.summary.used.encodedBytes), p.options.CheckSource)
 		}
 		return err
 	})
@@ -72,7 +73,7 @@ func saveAdditions(ctx context.Context, p *publication) error {
 			return file.isPending && file.Action == model.ActionAdd && !file.isBlocked
 		})
 		return startBatches(ctx, window, additions, measureFile, func(batch []*plannedFile) error {
-			_, err := p.saveBatch(ctx, batch, changeset.Publication{})
+			_, err := p.saveBatch(ctx, batch, changeset.Publication{}, nil)
 			return err
 		})
 	})
@@ -127,7 +128,7 @@ func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) 
 	err = p.plan(ctx, func(ctx context.Context, window *batchWindow, part []*plannedFile) error {
 		startBatch = func(batch []*plannedFile) error {
 			return window.startBatch(ctx, func() error {
-				_, err := p.saveBatch(ctx, batch, body)
+				_, err := p.saveBatch(ctx, batch, body, nil)
 				return err
 			})
 		}
@@ -154,7 +155,7 @@ func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) 
 		return restoreFiles(ctx, p, window, resumed)
 	})
 	if err == nil {
-		err = p.checkSources(ctx)
+		err = cmp.Or(p.checkSources(ctx), runCheck(ctx, p.options.CheckSource))
 	}
 	if errors.Is(err, model.ErrConflict) || errors.Is(err, errPlanOutdated) {
 		return nil, err

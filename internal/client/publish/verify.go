@@ -28,6 +28,13 @@ func (p *publication) checkSources(ctx context.Context) error {
 	return batches.flush()
 }
 
+func runCheck(ctx context.Context, check func(context.Context) error) error {
+	if check == nil {
+		return nil
+	}
+	return check(ctx)
+}
+
 // checkSourceSizes opens the source of each item again, and checks its size if it can seek.
 func checkSourceSizes(ctx context.Context, items []upload.Item) error {
 	group, ctx := errgroup.WithContext(ctx)

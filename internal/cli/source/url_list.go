@@ -1,0 +1,91 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/remote"
+)
+
+// OpenURLList lists the files at the URLs of listPath. A line is a URL and, after a tab, an optional name.
+// The default name is the path of the URL.
+func OpenURLList(ctx context.Context, listPath string, options Options) (*Tree, error) {
+	list, err := os.Open(listPath)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = list.Close() }()
+	web := remote.NewWeb()
+	return openImport("--urls", web, options, func(tree *Tree, origin *remoteOrigin) error {
+		origin.checkVersions = func(ctx context.Context) error { return statURLs(ctx, tree, web, checkSameObject) }
+		if err := scanLines(listPath, textfile.NewReader(list), func(line string) error { return addURL(tree, line) }); err != nil {
+			return err
+		}
+		var byteCount atomic.Int64
+		err := statURLs(ctx, tree, web, func(file File, object remote.Object) error {
+			byteCount.Add(object.Size)
+			return tree.files.set(file.Name, newImportedFile(file.Name, object))
+		})
+		tree.ByteCount = byteCount.Load()
+		return err
+	})
+}
+
+// statURLs calls visit concurrently with each file and its current description.
+func statURLs(ctx context.Context, tree *Tree, web *remote.Web, visit func(File, remote.Object) error) error {
+	return tree.visitFiles(ctx, func(ctx context.Context, file File) error {
+		object, err := web.Stat(ctx, file.Import.Location)
+		if err != nil {
+			return fmt.Errorf("request %q: %w", file.Name, err)
+		}
+		return visit(file, object)
+	})
+}
+
+func addURL(tree *Tree, line string) error {
+	if line = strings.TrimSpace(line); strings.HasPrefix(line, "#") {
+		return nil
+	}
+	location, name, err := parseURLLine(line)
+	if err != nil {
+		return err
+	}
+	if isSelected, err := selectImported(tree, name); !isSelected {
+		return err
+	}
+	earlier, isListed, err := tree.files.get(name)
+	switch {
+	case err != nil || (isListed && earlier.Import.Location == location):
+		return err
+	case isListed:
+		return fmt.Errorf("an earlier line has another URL for %q; put a tab and a name after one of them", name)
+	}
+	tree.FileCount++
+	return tree.files.set(name, newImportedFile(name, remote.Object{Location: location}))
+}
+
+// parseURLLine never quotes the URL, which may have credentials.
+func parseURLLine(line string) (location, name string, _ error) {
+	location, name, _ = strings.Cut(line, "\t")
+	location, name = strings.TrimSpace(location), strings.TrimSpace(name)
+	parsed, err := url.Parse(location)
+	switch {
+	case err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "":
+		return "", "", errors.New("expected a URL that starts with http:// or https://, in which % is written %25")
+	case strings.Contains(location, " "):
+		return "", "", errors.New("a space in a URL is written %20, and a name follows a tab")
+	case strings.Contains(name, "\t"):
+		return "", "", errors.New("expected at most two columns, a URL and a name")
+	case name == "" && (parsed.Path == "" || strings.HasSuffix(parsed.Path, "/")):
+		return "", "", errors.New("the URL names no file; put a tab and a name after it")
+	case name == "":
+		name = parsed.Path
+	}
+	return location, strings.TrimPrefix(strings.TrimPrefix(name, "./"), "/"), nil
+}
