@@ -29,6 +29,8 @@ type (
 	PublishedFile    = model.PublishedFile
 	PublishOptions   = model.PublishOptions
 	PublishResult    = model.PublishResult
+	Room             = model.Room
+	ServerRoom       = model.ServerRoom
 	ExtraPathsError  = model.ExtraPathsError
 	UnansweredError  = model.UnansweredError
 	RetireOptions    = model.RetireOptions

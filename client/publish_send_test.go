@@ -111,3 +111,13 @@ func TestUnchangedFileFailsIfNoHolderConfirmsOrTakesIt(t *testing.T) {
 		t.Errorf("Publish = %v, expected ErrUnavailable", err)
 	}
 }
+
+func TestFailedSourceCheckPublishesNothing(t *testing.T) {
+	t.Parallel()
+	_, reader, publisher := startWritableMesh(t, certifyChange)
+	expected := errors.New("changed")
+	_, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("new", storedText)}, client.PublishOptions{CheckSource: func(context.Context) error { return expected }})
+	if _, resolveErr := reader.Resolve(t.Context(), "new", 0); !errors.Is(err, expected) || !errors.Is(resolveErr, client.ErrNotFound) {
+		t.Errorf("Publish = %v and Resolve = %v, expected the error of the check and ErrNotFound", err, resolveErr)
+	}
+}

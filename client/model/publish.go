@@ -140,6 +140,26 @@ type PublishResult struct {
 	// BaseURL, followed by an escaped path, is the permanent URL of a file or a directory in Epoch.
 	// Its host is the archive's address or, if there is none, a server. It is empty after a dry run.
 	BaseURL string
+	// Room is set after a dry run that would upload a file.
+	Room *Room
+}
+
+// Room compares the space for all copies of the new files with what the servers report as free.
+type Room struct {
+	// IsSufficient is set if every ranked holder of those files has reported enough space.
+	IsSufficient   bool  `json:"sufficient"`
+	RequiredBytes  int64 `json:"required_bytes"`
+	AvailableBytes int64 `json:"available_bytes"`
+	// ShortServers and UnansweredServers are the other ranked holders.
+	ShortServers      []ServerRoom `json:"short_servers"`
+	UnansweredServers []string     `json:"unanswered_servers"`
+}
+
+// ServerRoom is one server's part of a [Room].
+type ServerRoom struct {
+	Name           string `json:"name"`
+	RequiredBytes  int64  `json:"required_bytes"`
+	AvailableBytes int64  `json:"available_bytes"`
 }
 
 // maxNamedPathCount bounds the paths and failures in the text of an error.

@@ -220,6 +220,9 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 		epochLine = fmt.Sprintf("Epoch %d; another publisher has changed these paths since", result.Epoch.Number)
 		delete(summary, "manifest_root")
 	}
+	if result.Room != nil {
+		summary["room"] = result.Room
+	}
 	if !isDryRun {
 		summary["url"] = result.BaseURL + (&url.URL{Path: publishedPath}).EscapedPath()
 	}
@@ -238,5 +241,6 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 		}
 		printLine(output, "Dry run: %s", totals)
 		printSampleOf(output, slices.Concat(result.Files, result.Deleted), result.AddedCount+result.ReplacedCount+result.DeletedCount, func(file client.PublishedFile) string { return string(file.Action) + "\t" + escapeText(file.Path) })
+		printRoom(output, result.Room)
 	})
 }

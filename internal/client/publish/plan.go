@@ -70,6 +70,7 @@ type publication struct {
 	// speculation is nil unless the plan rests on the answer of one server.
 	speculation *speculation
 	restored    restoredSet
+	room        roomEstimate
 	progress    progressCounter
 	// receiptRejectionEpoch is the newest epoch when receipts were last rejected, as a purge after planEpoch causes.
 	receiptRejectionEpoch atomic.Uint64

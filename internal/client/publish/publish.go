@@ -134,9 +134,10 @@ func (p *publication) planFirst(ctx context.Context) error {
 		if p.restored.count = 0; p.options.MaxListedCount == 0 {
 			p.restored.isRestored = map[string]bool{}
 		}
+		p.room = roomEstimate{shardBits: p.client.Genesis.Policy.ShardBits, bytesByShard: map[uint32]int64{}}
 		return p.planFromStart(ctx, func(ctx context.Context, window *batchWindow, part []*plannedFile) error {
 			if p.options.DryRun {
-				if err := p.checkPartForPurges(ctx, part); err != nil {
+				if err := p.simulateUploads(ctx, part); err != nil {
 					return err
 				}
 			}
@@ -159,7 +160,10 @@ func (p *publication) planFirst(ctx context.Context) error {
 // run executes the plan, unless it is a dry run, and describes it.
 func (p *publication) run(ctx context.Context) (model.PublishResult, error) {
 	if p.options.DryRun {
-		return p.describeResult(p.client.Epoch()), nil
+		result := p.describeResult(p.client.Epoch())
+		var err error
+		result.Room, err = fetchRoom(ctx, p)
+		return result, err
 	}
 	final, err := p.execute(ctx)
 	if err == nil && !p.summary.isLarge { // The sources of a stage are checked before its commit.

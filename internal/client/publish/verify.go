@@ -68,14 +68,14 @@ func checkSourceSize(item upload.Item) error {
 	return nil
 }
 
-// checkPartForPurges makes, for a dry run, the check that the holders make of an upload.
-func (p *publication) checkPartForPurges(ctx context.Context, part []*plannedFile) error {
-	if p.options.AllowPurged {
-		return nil
-	}
+// simulateUploads makes, for a dry run, the checks that the holders make of an upload: of their space, and for purged content.
+func (p *publication) simulateUploads(ctx context.Context, part []*plannedFile) error {
 	changed := selectFiles(part, func(file *plannedFile) bool { return file.isPending && file.source != nil })
 	if err := describeFiles(ctx, changed); err != nil {
 		return err
+	}
+	if p.room.addFiles(changed); p.options.AllowPurged {
+		return nil
 	}
 	contents := make([]model.File, len(changed))
 	for index, file := range changed {

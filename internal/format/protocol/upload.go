@@ -25,6 +25,8 @@ const (
 	// CheckParameter in the query of an upload without included objects only asks for UploadResult.Missing,
 	// which may be empty. The server verifies its copies, and pins and signs nothing. It may be full or draining.
 	CheckParameter = "check"
+	// SpaceParameter, with CheckParameter, asks only for UploadResult.AvailableBytes.
+	SpaceParameter = "space"
 	// MaxFullyCheckedSize is the size above which a server verifies only a sample of an object for CheckParameter.
 	MaxFullyCheckedSize = 4 << 20
 	// StoredParameter in the query of an upload without included objects lets a server that is full or
@@ -104,6 +106,8 @@ type UploadResult struct {
 	ReceivedBytes *int64 `cbor:"5,keyasint,omitempty"`
 	// IsDiskBusy accompanies ReceivedBytes while the server hashes stored copies or syncs new ones.
 	IsDiskBusy bool `cbor:"6,keyasint,omitempty"`
+	// AvailableBytes is the space for new objects, which is 0 on a full or draining server.
+	AvailableBytes *int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // EncodeUploadHeader returns the length of header's encoding, as 4 big-endian bytes, and the encoding.

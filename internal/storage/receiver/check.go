@@ -14,7 +14,13 @@ func addsNoCopy(header protocol.UploadHeader, parameters url.Values) bool {
 }
 
 // checkObjects answers [protocol.CheckParameter].
-func (r *Receiver) checkObjects(ctx context.Context, objects []content.Object) (result protocol.UploadResult, err error) {
+func (r *Receiver) checkObjects(ctx context.Context, objects []content.Object, parameters url.Values) (result protocol.UploadResult, err error) {
+	if storage := r.config.Storage; parameters.Has(protocol.SpaceParameter) {
+		if result.AvailableBytes = new(int64); !storage.RefusesUploads() && storage.CheckUploadSpace() == nil {
+			*result.AvailableBytes = storage.Usage().AvailableBytes
+		}
+		return result, nil
+	}
 	result.Missing, err = findMissing(objects, func(object content.Object) (bool, error) {
 		if err := ctx.Err(); err != nil {
 			return false, err

@@ -49,6 +49,7 @@ const (
 type Storage interface {
 	CheckUploadSpace() error
 	RefusesUploads() bool
+	Usage() objectstore.Usage
 	FindPurged(objects []content.Object) (indexes []uint32, err error)
 	CheckOwnCopy(object content.Object) (isIntact bool, err error)
 	BeginUpload(offer protocol.UploadOffer) *holdings.Upload
@@ -180,7 +181,7 @@ func (r *Receiver) receiveUpload(ctx context.Context, parameters url.Values, sou
 	defer r.runningUploads.addBody(parameters.Get(protocol.UploadIDParameter), body)()
 
 	if len(header.Included) == 0 && parameters.Has(protocol.CheckParameter) {
-		return r.checkObjects(ctx, offer.Objects)
+		return r.checkObjects(ctx, offer.Objects, parameters)
 	}
 	if !offer.AllowsPurged {
 		purged, err := r.config.Storage.FindPurged(offer.Objects)
