@@ -71,7 +71,7 @@ func (w *Web) request(ctx context.Context, location, byteRange string) (response
 		if byteRange != "" {
 			request.Header.Set("Range", byteRange)
 		}
-		answer, err := w.client.Do(request) //nolint:bodyclose // The response that is returned owns the body.
+		answer, err := w.client.Do(request)
 		isTemporary := !errors.Is(err, errRedirect) && !errors.As(err, new(*tls.CertificateVerificationError))
 		if err == nil {
 			status := answer.StatusCode

@@ -184,7 +184,10 @@ func selectMockEndpoint(t *testing.T, handler http.HandlerFunc) {
 func TestBucketThatChangesDuringTheImportIsRefused(t *testing.T) {
 	const first, marker = "<Contents><Key>p/a</Key><Size>0</Size><ETag>1</ETag></Contents>", "<Contents><Key>p/d/</Key><Size>0</Size></Contents>"
 	var listing atomic.Value
-	selectMockEndpoint(t, func(writer http.ResponseWriter, _ *http.Request) {
+	selectMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodHead {
+			writer.WriteHeader(http.StatusNotFound)
+		}
 		fmt.Fprintf(writer, "<ListBucketResult>%s</ListBucketResult>", listing.Load())
 	})
 	for later, expectedError := range map[string]string{
