@@ -25,7 +25,7 @@ const (
 	// CheckParameter in the query of an upload without included objects only asks for UploadResult.Missing,
 	// which may be empty. The server verifies its copies, and pins and signs nothing. It may be full or draining.
 	CheckParameter = "check"
-	// SpaceParameter, with CheckParameter, asks only for UploadResult.AvailableBytes.
+	// SpaceParameter makes a request with CheckParameter ask only for UploadResult.AvailableBytes.
 	SpaceParameter = "space"
 	// MaxFullyCheckedSize is the size above which a server verifies only a sample of an object for CheckParameter.
 	MaxFullyCheckedSize = 4 << 20
