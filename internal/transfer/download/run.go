@@ -54,6 +54,7 @@ func (d *Downloader) startJob(ctx context.Context, plan jobPlan) *jobRun {
 	run := &jobRun{Downloader: d, plan: &plan, woken: make(chan struct{}, 1)}
 	plan.task.Wake, plan.task.CanLocate = run.wakeLoop, plan.locate != nil
 	plan.task.Deadline, _ = ctx.Deadline()
+	plan.task.Trace = findTrace(ctx)
 	d.mutex.Lock()
 	run.job = d.scheduler.StartJob(time.Now(), plan.task, plan.mirrors)
 	d.mutex.Unlock()

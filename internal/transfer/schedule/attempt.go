@@ -312,6 +312,7 @@ func (a *Attempt) abandon(now time.Time) {
 func (a *Attempt) end(now time.Time, lostBytes int64) {
 	j, s, source := a.job, a.job.scheduler, a.server
 	a.hasEnded, a.candidate.isRunning = true, false
+	traceAttempt(now, a)
 	j.running = slices.DeleteFunc(j.running, func(other *Attempt) bool { return other == a })
 	j.setSearchState(a.candidate, unasked)
 	source.pendingBytes -= a.pendingBytes

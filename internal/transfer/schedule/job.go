@@ -58,6 +58,8 @@ type Task struct {
 	PreferredURL string
 	// Wake asks the caller to call [Job.Poll] soon. It must not call the scheduler.
 	Wake func()
+	// Trace, if set, takes each request that has ended. It must not call the scheduler.
+	Trace func(RequestTrace)
 
 	// batch is set if a [Backlog] has admitted the job. hasParts means that it has several.
 	batch    batchControl

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -12,8 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
 func (r *run) replayAll(ctx context.Context) (all []sample, err error) {
@@ -67,17 +71,21 @@ func (r *run) replayRequests(ctx context.Context, region int, requests []request
 	for index, request := range requests {
 		rows[index] = load.Request{Offset: request.offset, Reference: strconv.Itoa(index)}
 	}
+	causes := make([]causeTimes, len(requests))
 	reader := func(ctx context.Context, row load.Request, _ io.Writer) (string, error) {
 		index, _ := strconv.Atoi(row.Reference) // It was formatted above.
 		ctx, cancel := context.WithDeadline(ctx, r.startTime.Add(row.Offset+computeTimeout(requests[index].length)))
 		defer cancel()
-		return perform(ctx, index, requests[index])
+		var traces []schedule.RequestTrace
+		start := time.Now()
+		mirrorURL, err := perform(download.WithTrace(ctx, func(trace schedule.RequestTrace) { traces = append(traces, trace) }), index, requests[index])
+		if len(traces) > 0 && requests[index].kind != kindSave {
+			causes[index] = r.splitLatency(region, start, time.Now(), traces)
+			causes[index][causeProcess] += start.Sub(r.startTime.Add(row.Offset))
+		}
+		return mirrorURL, err
 	}
 	records := load.Replay(ctx, rows, load.Options{Readers: []load.Reader{reader}, StartTime: r.startTime, Timeout: computeTimeout(maxCrowdFileBytes)})
-	serverNumbers := map[string]int{}
-	for index, server := range r.state.Servers {
-		serverNumbers[server.Listeners.Host] = index + 1
-	}
 	samples := make([]sample, len(records))
 	for index, record := range records {
 		request := requests[index]
@@ -86,10 +94,18 @@ func (r *run) replayRequests(ctx context.Context, region int, requests []request
 			Latency:    time.Duration(record.LatencyMicroseconds) * time.Microsecond,
 			StartDelay: time.Duration(record.StartDelayMicroseconds) * time.Microsecond,
 			Error:      record.Error[:min(len(record.Error), maxErrorBytes)],
-		}
-		if mirror, err := url.Parse(record.Mirror); err == nil {
-			samples[index].ServerNumber = serverNumbers[mirror.Hostname()]
+			Causes:     causes[index], ServerNumber: 1 + r.findServerIndex(record.Mirror),
 		}
 	}
 	return samples
+}
+
+// findServerIndex returns the index of the server at rawURL, or -1.
+func (r *run) findServerIndex(rawURL string) int {
+	parsed, err := url.Parse(rawURL)
+	if err != nil {
+		return -1
+	}
+	host := parsed.Hostname()
+	return slices.IndexFunc(r.state.Servers, func(server testnet.Server) bool { return server.Listeners.Host == host })
 }

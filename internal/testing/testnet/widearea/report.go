@@ -82,7 +82,7 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&text, "%s: %d servers, %d machines, first read at Unix time %d\n%+v\n\n",
 		subject, len(r.coordinator.Members), len(r.results), r.coordinator.StartTime.Unix(), r.scenario)
-	for _, writeSection := range []func(io.Writer){r.writeLatencies, r.writeTimeline, r.writeMachines, r.writeTotals, r.writeDetails} {
+	for _, writeSection := range []func(io.Writer){r.writeLatencies, r.writeCauses, r.writeTimeline, r.writeMachines, r.writeTotals, r.writeDetails} {
 		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 		writeSection(table)
 		_ = table.Flush() // A strings.Builder does not fail.
@@ -99,11 +99,8 @@ func (r *Report) writeLatencies(table io.Writer) {
 	for kind := range kindSave {
 		reads := r.reads.selectSamples(func(s *sample) bool { return s.Kind == kind })
 		writeLatencyRow(table, kind.String(), reads)
-		for class, label := range []string{"to 256 KiB", "to 4 MiB", "larger"} {
-			writeLatencyRow(table, " "+label, reads.selectSamples(func(s *sample) bool {
-				actual, _ := slices.BinarySearch([]int64{medianFileBytes, mediumFileBytes}, s.ByteCount)
-				return actual == class
-			}))
+		for class, label := range sizeClassLabels {
+			writeLatencyRow(table, " "+label, reads.selectSamples(func(s *sample) bool { return s.findSizeClass() == class }))
 		}
 		for region, name := range testnet.RegionNames {
 			writeLatencyRow(table, " "+name, reads.selectSamples(func(s *sample) bool { return s.Region == region }))

@@ -34,6 +34,8 @@ type sample struct {
 	// ServerNumber is 1 plus the index of the server that sent the first bytes, or 0.
 	ServerNumber int
 	Error        string
+	// Causes is zero for a reader without the library.
+	Causes causeTimes
 }
 
 // Result is what one machine measured in one run.
@@ -93,6 +95,14 @@ func computeTimeout(byteCount int64) time.Duration {
 func (s *sample) computeLimit() time.Duration {
 	roundTripCount := [kindCount]time.Duration{kindWarm: 1, kindCrowd: 1, kindPlain: 2, kindOneShot: 3}[s.Kind]
 	return roundTripCount*testnet.GetRoundTrip(s.Region, s.Region) + time.Duration(s.ByteCount)*limitPerByte
+}
+
+var sizeClassLabels = []string{"to 256 KiB", "to 4 MiB", "larger"}
+
+// findSizeClass returns an index into sizeClassLabels.
+func (s *sample) findSizeClass() int {
+	class, _ := slices.BinarySearch([]int64{medianFileBytes, mediumFileBytes}, s.ByteCount)
+	return class
 }
 
 func (s *sample) countLatency() time.Duration {
