@@ -14,8 +14,9 @@ var errFlowExhausted = errors.New("the response exceeds its admitted size")
 type Response struct {
 	Class     pacing.Class
 	SizeBytes int64
-	// ReadBytes is that of [pacing.Response].
+	// ReadBytes and DiskWait are those of [pacing.Response].
 	ReadBytes int64
+	DiskWait  time.Duration
 	// IsFile is false for metadata, which the monthly cap does not count.
 	IsFile bool
 	// MaxWait, if not 0, lowers pacing.MaxWait.
@@ -23,7 +24,7 @@ type Response struct {
 }
 
 func (r Response) convertForPacing() pacing.Response {
-	return pacing.Response{Class: r.Class, SizeBytes: r.SizeBytes, ReadBytes: r.ReadBytes}
+	return pacing.Response{Class: r.Class, SizeBytes: r.SizeBytes, ReadBytes: r.ReadBytes, DiskWait: r.DiskWait}
 }
 
 // Flow is one response's use of the link, by one goroutine.

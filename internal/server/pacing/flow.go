@@ -25,6 +25,8 @@ type Response struct {
 	SizeBytes int64
 	// ReadBytes, if not 0, is the size of the read of which the response is one piece.
 	ReadBytes int64
+	// DiskWait precedes the wait for the link.
+	DiskWait time.Duration
 }
 
 const (
@@ -33,6 +35,10 @@ const (
 	// A piece yields to other responses for its read's size over yieldBytesPerSecond, up to maxYield.
 	yieldBytesPerSecond = 32 << 20
 	maxYield            = 2 * time.Second
+	// largeReadYield, that of 4 MiB, exceeds most waits.
+	largeReadYield = 125 * time.Millisecond
+	// A plain response ranks at worst like one piece. Its reader has no other source, so it precedes the pieces of large reads.
+	maxPlainRankBytes = 1 << 20
 
 	// A grant is what the flow's reader is expected to accept within grantHorizon, so a slow
 	// reader cannot reserve link time that it does not use.
@@ -72,12 +78,18 @@ func (f *Flow[T]) Resize(sizeBytes int64) {
 	f.remainingBytes = sizeBytes
 }
 
+func (f *Flow[T]) isLargeRead() bool { return f.yield > largeReadYield }
+
 // computeRank gives least remaining bytes first, with aging. Streams take turns instead.
 func (f *Flow[T]) computeRank(now time.Time) time.Time {
 	if f.laneIndex == streamLane {
 		return now
 	}
-	return now.Add(time.Duration(math.Log2(float64(f.remainingBytes)+1)*float64(agingHalfLife)) + f.yield - f.age)
+	rankedBytes := f.remainingBytes
+	if f.class == Plain {
+		rankedBytes = min(rankedBytes, maxPlainRankBytes)
+	}
+	return now.Add(time.Duration(math.Log2(float64(rankedBytes)+1)*float64(agingHalfLife)) + f.yield - f.age)
 }
 
 func (f *Flow[T]) computeGrantBytes(now time.Time) int64 {

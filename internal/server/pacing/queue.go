@@ -72,9 +72,8 @@ type Queue[T any] struct {
 	// busyUntil is when the link has sent all granted bytes. lastGranted is their last flow.
 	busyUntil   time.Time
 	lastGranted *Flow[T]
-	// recentBytes is the exponentially decayed sum of the grants, as of recentAt.
-	recentBytes float64
-	recentAt    time.Time
+	// smallReadRate is the part of grantRate that is not for large reads.
+	grantRate, smallReadRate movingRate
 }
 
 // SetRate sets the rate of later grants. 0 means unknown.
@@ -194,7 +193,10 @@ func (q *Queue[T]) Grant(now time.Time) (flow *Flow[T], byteCount int64) {
 	linkTime := q.computeLinkTime(float64(flow.grantBytes))
 	q.busyUntil = q.busyUntil.Add(linkTime)
 	if laneIndex != bulkLane {
-		q.recentBytes, q.recentAt = q.decayRecentBytes(now)+float64(flow.grantBytes), now
+		q.grantRate.addBytes(now, flow.grantBytes)
+	}
+	if !flow.isLargeRead() {
+		q.smallReadRate.addBytes(now, flow.grantBytes)
 	}
 	flow.remainingBytes -= flow.grantBytes
 	flow.age += max(now.Sub(flow.requestedAt)-linkTime, 0)

@@ -273,3 +273,33 @@ func TestBulkPiecesYieldToALargerReadAndLeaveTheFreeRate(t *testing.T) {
 		t.Errorf("a read of one piece has sentBytes=%d after %v, expected all", read.sentBytes, expected)
 	}
 }
+
+func TestPlainResponsePrecedesThePiecesOfALargeRead(t *testing.T) {
+	const rate, plainBytes = 100 * pieceBytes, 8 * pieceBytes
+	link := newTestLink(rate)
+	for range 30 {
+		r := new(response)
+		r.flow = link.queue.NewFlow(link.now, Response{SizeBytes: pieceBytes, ReadBytes: 30 * pieceBytes}, r)
+		link.queue.Request(link.now, r.flow)
+	}
+	plain, expected := link.admit(Plain, plainBytes), 100*time.Millisecond
+	if link.advance(expected); !plain.isComplete {
+		t.Errorf("the plain response has sentBytes=%d after %v, expected all", plain.sentBytes, expected)
+	}
+}
+
+func TestWaitOfALargeReadIncludesTheSmallReadsThatWillOvertakeIt(t *testing.T) {
+	const rate, pieceCount = 100 * pieceBytes, 20
+	link, piece := newTestLink(rate), Response{SizeBytes: pieceBytes, ReadBytes: 30 * pieceBytes}
+	for range 500 { // They take half of the link.
+		link.admit(Verifying, pieceBytes/2)
+		link.advance(10 * time.Millisecond)
+	}
+	for range pieceCount {
+		link.queue.NewFlow(link.now, piece, new(response))
+	}
+	expected := 2 * pieceCount * time.Second * pieceBytes / rate
+	if actual, _ := link.queue.Admit(link.now, piece, 0); (actual - expected).Abs() > expected/10 {
+		t.Errorf("wait=%v, expected about %v", actual, expected)
+	}
+}

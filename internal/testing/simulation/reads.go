@@ -37,6 +37,8 @@ type readWorld struct {
 	records              []readRecord
 	// sentBytes counts every body byte that a mirror has sent, to readers and to caches.
 	sentBytes int64
+	// segmentBytes is the size of a TCP segment.
+	segmentBytes int
 }
 
 // readRecord is one finished read.
@@ -52,7 +54,7 @@ type mirrorPlan struct{ region, linkMbit int }
 
 // newReadWorld groups each mirrorsPerOperator consecutive plans under one operator.
 func newReadWorld(seed uint64, plans []mirrorPlan, mirrorsPerOperator int) *readWorld {
-	w := &readWorld{random: rand.New(rand.NewPCG(seed, 1)), policy: membership.DefaultPolicy(), byURL: map[string]*readMirror{}}
+	w := &readWorld{random: rand.New(rand.NewPCG(seed, 1)), policy: membership.DefaultPolicy(), byURL: map[string]*readMirror{}, segmentBytes: 60_000}
 	w.readerRandom = rand.New(rand.NewPCG(seed, 3))
 	members := membershiptest.NewCustom(len(plans)/mirrorsPerOperator, len(plans), w.policy, func(founding *membership.Founding) {
 		founding.Regions = testnet.RegionNames[:]

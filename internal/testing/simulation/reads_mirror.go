@@ -46,6 +46,7 @@ type readMirror struct {
 	cache      *simplelru.LRU[cacheKey, *cachedPiece]
 	cacheBytes int64
 
+	disk          mirrorDisk
 	queue         pacing.Queue[*readRequest]
 	hasGrantTimer bool
 	linkBusyUntil time.Duration
@@ -64,6 +65,7 @@ type cachedPiece struct {
 
 func (w *readWorld) newMirror(description scheduling.Mirror, region int) *readMirror {
 	m := &readMirror{Mirror: description, world: w, filler: w.newReader(region, description.LinkMbit)}
+	m.disk = mirrorDisk{world: w, readyAt: map[cacheKey]time.Duration{}}
 	m.cache = must(simplelru.NewLRU[cacheKey, *cachedPiece](math.MaxInt, nil))
 	m.queue.SetRate(int64(float64(m.LinkMbit) * bytesPerMegabit * payloadShare))
 	return m
@@ -80,7 +82,12 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 		request.sendResult(scheduling.Failed)
 		return
 	}
-	wait, isAdmitted := m.queue.Admit(now, request.describeResponse(), attempt.MaxWait)
+	key, response := cacheKey{task.Object, task.PieceIndex}, request.describeResponse()
+	isHolder := task.ByteCount > 0 && slices.Contains(m.world.listHolders(content.Object{ID: task.Object}), m.Mirror)
+	if isHolder {
+		response.DiskWait = m.disk.predictWait(key)
+	}
+	wait, isAdmitted := m.queue.Admit(now, response, attempt.MaxWait)
 	header := scheduling.Header{Load: scheduling.Load{Wait: wait, FreeRate: m.queue.FreeRate(now)}}
 	if task.ByteCount > 0 {
 		header.CopyCount = m.demand.RecordRead(now, scheduling.PieceRead{
@@ -98,6 +105,12 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 	case m.fault == lyingMirror && task.ByteCount > 0:
 		request.sendHeader(header)
 		request.sendResult(scheduling.Invalid)
+	case isHolder:
+		request.sendHeader(header)
+		m.disk.readPiece(key, func() { m.sendBody(request, nil) })
+	case task.ByteCount == 0:
+		request.sendHeader(header)
+		m.sendBody(request, nil)
 	default:
 		piece := m.findIncompletePiece(request)
 		header.IsFetching = piece != nil
@@ -106,13 +119,10 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 	}
 }
 
-// findIncompletePiece returns nil if the mirror has the bytes of request, and otherwise fetches them.
+// findIncompletePiece returns nil if the cache has the bytes of request, and otherwise fetches them.
 func (m *readMirror) findIncompletePiece(request *readRequest) *cachedPiece {
 	task := request.job.task
 	holders := m.world.listHolders(content.Object{ID: task.Object})
-	if slices.Contains(holders, m.Mirror) {
-		return nil
-	}
 	key := cacheKey{task.Object, task.PieceIndex}
 	piece, ok := m.cache.Get(key)
 	if ok && piece.waiters == nil {

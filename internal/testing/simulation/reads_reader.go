@@ -21,21 +21,26 @@ const (
 	lookupBytes      = 4 << 10
 )
 
-// The TCP window of a new connection is 10 segments.
+// The TCP window of a connection starts at initialSegmentCount segments, and grows with its responses up to maxWindowBytes.
 const (
-	segmentBytes    = 60_000
-	newWindowBytes  = 10 * segmentBytes
-	usedWindowBytes = 2 << 20
+	initialSegmentCount = 10
+	maxWindowBytes      = 2 << 20
 )
+
+// readerLink may be shared by the readers of one machine.
+type readerLink struct {
+	linkRate      float64
+	linkBusyUntil time.Duration
+}
 
 // reader runs one scheduler behind one link.
 type reader struct {
-	world         *readWorld
-	scheduler     *scheduling.Scheduler
-	region        int
-	linkRate      float64
-	linkBusyUntil time.Duration
-	idleCounts    map[*readMirror]int
+	world     *readWorld
+	scheduler *scheduling.Scheduler
+	region    int
+	*readerLink
+	// idleWindows holds the TCP windows of the idle connections, in ascending order.
+	idleWindows map[*readMirror][]int64
 }
 
 func (w *readWorld) newReader(region, linkMbit int) *reader {
@@ -44,7 +49,7 @@ func (w *readWorld) newReader(region, linkMbit int) *reader {
 
 func (w *readWorld) newReaderWithBusyTimeout(region, linkMbit int, busyTimeout time.Duration) *reader {
 	return &reader{
-		world: w, region: region, linkRate: float64(linkMbit) * bytesPerMegabit, idleCounts: map[*readMirror]int{},
+		world: w, region: region, readerLink: &readerLink{linkRate: float64(linkMbit) * bytesPerMegabit}, idleWindows: map[*readMirror][]int64{},
 		scheduler: scheduling.New(scheduling.Config{StallTimeout: readStallTimeout, BusyTimeout: busyTimeout, Random: w.readerRandom}),
 	}
 }
@@ -208,14 +213,15 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 	request.roundTrip = testnet.GetRoundTrip(r.region, request.mirror.filler.region)
 	j.requests = append(j.requests, request)
 	send := func() { w.runAfter(request.roundTrip/2, func() { request.mirror.receiveRequest(request) }) }
-	if r.idleCounts[request.mirror] > 0 || request.mirror.fault == killedMirror {
-		r.idleCounts[request.mirror] = max(r.idleCounts[request.mirror]-1, 0)
-		request.windowBytes = usedWindowBytes
+	request.windowBytes = int64(initialSegmentCount * w.segmentBytes)
+	if idle := r.idleWindows[request.mirror]; len(idle) > 0 {
+		request.windowBytes, r.idleWindows[request.mirror] = idle[len(idle)-1], idle[:len(idle)-1]
+		send()
+	} else if request.mirror.fault == killedMirror {
 		send()
 	} else {
-		request.windowBytes = newWindowBytes
 		w.runAfter(request.roundTrip, func() {
-			if attempt.RecordConnection(w.getTime(), segmentBytes) {
+			if attempt.RecordConnection(w.getTime(), w.segmentBytes) {
 				send()
 			}
 		})
@@ -292,7 +298,9 @@ func (q *readRequest) finish(outcome scheduling.Outcome) {
 		result.Err, q.job.source = nil, q.mirror
 	}
 	if outcome == scheduling.Delivered || outcome == scheduling.Busy {
-		q.job.reader.idleCounts[q.mirror]++
+		idle := q.job.reader.idleWindows
+		idle[q.mirror] = append(idle[q.mirror], max(q.windowBytes, min(q.windowBytes+q.receivedBytes, 2*q.receivedBytes, maxWindowBytes)))
+		slices.Sort(idle[q.mirror])
 	}
 	q.attempt.Finish(q.job.reader.world.getTime(), result)
 }

@@ -15,6 +15,7 @@ import (
 
 const (
 	referenceReaderMbit = 4000
+	readersPerMachine   = 8
 	eventStart          = 30 * time.Second
 )
 
@@ -39,8 +40,11 @@ func newReferenceLoad(seed uint64, operatorCount int, zipfExponent float64, dura
 	}
 	l.drawFile = l.newFileDraw(200*len(l.mirrors), zipfExponent)
 	for region, count := range testnet.Apportion(2*len(l.mirrors), testnet.ReaderPercents, nil) {
-		for range count {
+		for index := range count {
 			warm := l.newReader(region, referenceReaderMbit)
+			if index%readersPerMachine > 0 {
+				warm.readerLink = l.readers[len(l.readers)-1].readerLink
+			}
 			warm.scheduler.SetCaches(l.caches)
 			warm.measureDistances()
 			l.readers = append(l.readers, warm)
@@ -151,6 +155,12 @@ func TestOneReaderFillsItsLinkWithoutWaste(t *testing.T) {
 var readEvents = map[string]func(*referenceLoad){
 	"steady":   func(*referenceLoad) {},
 	"uniform":  func(l *referenceLoad) { l.drawFile = l.newFileDraw(200*len(l.mirrors), 0) },
+	"mtu-1500": func(l *referenceLoad) { l.segmentBytes = 1448 },
+	"slow-disks": func(l *referenceLoad) {
+		for _, mirror := range l.mirrors {
+			mirror.disk.operationTime = time.Second / 150
+		}
+	},
 	"one-shot": func(l *referenceLoad) { l.oneShotShare = 1 },
 	"peak":     func(l *referenceLoad) { l.addReads(0.5, 0, l.duration) },
 	"overload": func(l *referenceLoad) { l.addReads(2, eventStart, l.duration-15*time.Second) },

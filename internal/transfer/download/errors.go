@@ -96,6 +96,9 @@ func describeInterruption(ctx context.Context, state *Error) error {
 	if !errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return ctx.Err()
 	}
+	if len(state.Failures) == 0 && state.LimitError == nil {
+		return fmt.Errorf("%s%w before any mirror was asked", state.formatSubject(), ctx.Err())
+	}
 	return fmt.Errorf("%s%w: %s", state.formatSubject(), ctx.Err(), formatFailures(state.Failures, state.LimitError))
 }
 

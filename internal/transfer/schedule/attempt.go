@@ -127,6 +127,11 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	}
 	j, s, source := a.job, a.job.scheduler, a.server
 	if j.task.ServiceTime == 0 && !header.IsRelayed {
+		if j.isLookup() && a.hasNewConnection && source.roundTrip == 0 {
+			// A server may hold an answer for its certificate. That delay belongs in the timeouts, and not in the distance.
+			source.roundTrip = max(a.sentAt.Sub(a.startedAt)/source.countSetupRoundTrips(), time.Microsecond)
+			s.distances.deviation = max(s.distances.deviation, (now.Sub(a.sentAt)-source.roundTrip)/4)
+		}
 		s.distances.recordLatency(source, a.sentAt, now)
 	}
 	source.respondedAt, source.failure = now, nil

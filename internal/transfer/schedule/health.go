@@ -18,9 +18,14 @@ const (
 	unconfirmedDuration = 10 * time.Second
 )
 
-// isHealthy reports whether the server is neither down nor distrusted.
+// isHealthy reports whether the server is neither down, overdue nor distrusted.
 func (s *server) isHealthy(now time.Time) bool {
-	return !s.isDown() && !now.Before(s.distrustedUntil)
+	return !s.isDown() && !isOverdue(now, s) && !now.Before(s.distrustedUntil)
+}
+
+// isOverdue reports whether source may be found down soon. Other jobs then avoid it, instead of each waiting for its own timeout.
+func isOverdue(now time.Time, source *server) bool {
+	return source.overdueAt.After(source.respondedAt) && now.Sub(source.overdueAt) < minSilenceTime
 }
 
 // markDown stops requests to the server until a response or a probe shows that it is back.

@@ -32,6 +32,9 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 	}
 	if due := maxTime(deadline, minTime(s.starvedUntil, deadline.Add(silenceFactor*maxTimerLag))); !now.Before(due) {
 		a.releaseLink()
+		if !a.hasResponse() && !a.server.respondedAt.After(a.sentAt) {
+			a.server.overdueAt = now
+		}
 	} else if !a.delaysBacklog(now, wakeAt) {
 		outlook.timelyCount++
 		*wakeAt = minTime(*wakeAt, due)

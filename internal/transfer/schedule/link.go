@@ -17,10 +17,13 @@ const (
 	minStreamBytes = 1 << 10
 	// The admission window bounds the bytes that are due within one nearRoundTrip. More at once overflow the
 	// buffer before the reader's link. It is windowShare of the last second's bytes, within these bounds.
+	// The lower one rises to maxBurstBytes on a link that carries those in maxBurstTime.
 	// See journal/receive-window.md.
 	nearRoundTrip  = 25 * time.Millisecond
 	windowShare    = 0.05
 	minWindowBytes = 4 * PieceSize
+	maxBurstBytes  = 8 * PieceSize
+	maxBurstTime   = 200 * time.Millisecond
 	maxWindowBytes = 128 * PieceSize
 	// Later bytes count in proportion, but all together are at most what the link carries in maxBacklogTime.
 	maxBacklogTime = 2 * time.Second
@@ -124,7 +127,8 @@ func (l *link) predictQueueDelay() time.Duration {
 
 // computeWindow returns the limit of the shares of all jobs.
 func (l *link) computeWindow() int64 {
-	return int64(min(max(l.recentBytes*windowShare, minWindowBytes), maxWindowBytes))
+	burstBytes := min(l.capacity*maxBurstTime.Seconds(), maxBurstBytes)
+	return int64(min(max(l.recentBytes*windowShare, burstBytes, minWindowBytes), maxWindowBytes))
 }
 
 // computeShare returns the part of the window that byteCount takes if it is due after delay.

@@ -7,8 +7,8 @@ const (
 	tieBreakShare = 0.1
 	// A reader's own time counts otherReadersDivisor times as much as that of other readers.
 	otherReadersDivisor = 2
-	// fetchWindowBytes is the assumed TCP window between a cache and a holder, which many readers share.
-	fetchWindowBytes = PieceSize / 2
+	// cacheWindowBytes is the least TCP window that is assumed of a reported cache.
+	cacheWindowBytes = PieceSize / 2
 	// A cache is assumed to have half of the files up to maxRelayedBytes, since a wrong guess wastes few bytes.
 	maxRelayedBytes = PieceSize / 2
 )
@@ -20,12 +20,15 @@ func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration 
 	windowBytes := s.predictWindow(source)
 	if target.isCache && j.copyCount > 0 {
 		// A connection to a reported cache serves later pieces too, and its cost would keep the reader at the holder.
-		windowBytes = max(windowBytes, fetchWindowBytes)
+		windowBytes = max(windowBytes, cacheWindowBytes)
 	} else if len(source.idle) == 0 {
 		total = source.predictSetupTime()
 	}
 	if target.isCache && j.copyCount == 0 && !target.isListed {
 		total += j.predictFetchTime(now, source) + source.predictDelayOfOthers(now, j.countRemainingBytes())
+	}
+	if isOverdue(now, source) {
+		total += minSilenceTime
 	}
 	total += j.predictRequestTime(now, source, windowBytes)
 	return time.Duration(float64(total) * (1 + tieBreakShare*s.config.Random.Float64()))
@@ -34,16 +37,16 @@ func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration 
 // predictRequestTime returns the time that source needs for the remaining bytes over an open connection.
 func (j *Job) predictRequestTime(now time.Time, source *server, windowBytes int64) time.Duration {
 	byteCount := j.countRemainingBytes()
-	return source.predictRoundTrip() + source.predictTransferTime(now, byteCount) + source.predictSlowStart(byteCount, windowBytes)
+	return source.predictRoundTrip() + max(source.predictTransferTime(now, byteCount), source.predictSlowStart(byteCount, windowBytes))
 }
 
 // predictFetchTime returns the expected time in which cache gets the bytes from the best holder of
-// another region. A detour to a holder of its own region would only load a second link there.
+// another region, over a connection that other readers' fetches have opened. A detour to a holder of its own region would only load a second link there.
 func (j *Job) predictFetchTime(now time.Time, cache *server) time.Duration {
 	fetchTime := maxUncheckedTime
 	for _, next := range j.candidates {
 		if holder := next.server; next.isListed && !next.isExhausted && holder.isHealthy(now) && holder.region != cache.region {
-			fetchTime = min(fetchTime, holder.predictSetupTime()+j.predictRequestTime(now, holder, fetchWindowBytes))
+			fetchTime = min(fetchTime, j.predictRequestTime(now, holder, largestWindowBytes))
 		}
 	}
 	if j.task.Read.ByteCount <= maxRelayedBytes {

@@ -38,6 +38,8 @@ type server struct {
 	// pendingBytes have been requested and not received. receivedBytes only grows.
 	pendingBytes, receivedBytes int64
 	respondedAt                 time.Time
+	// overdueAt is when a header was last found missing, with no response since its request.
+	overdueAt time.Time
 	// reservedRate is the sum of [Attempt.reserveRate]. No backlog uses the server before cappedUntil.
 	reservedRate float64
 	cappedUntil  time.Time

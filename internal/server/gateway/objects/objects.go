@@ -32,6 +32,7 @@ type Handler struct {
 	Fallback http.Handler
 
 	demand schedule.Demand
+	disk   diskMonitor
 }
 
 // ServeObject sends a span's proof and then its bytes to a verifying client.
@@ -44,12 +45,13 @@ func (h *Handler) ServeObject(r *httpserver.Request, idText string) error {
 	if err != nil {
 		return err
 	}
-	err = h.admitObjectRead(r, &query, file)
+	diskWait := h.disk.predictWait(h.Reader, query.Object, query.Span)
+	err = h.admitObjectRead(r, &query, file, diskWait)
 	h.recordDemand(r, &query, err != nil)
 	if err != nil {
 		return err
 	}
-	return h.sendSpan(r, spanResponse{file: file, span: query.Span, mayFetch: query.SpreadWidth > 0 && file.Path != ""})
+	return h.sendSpan(r, spanResponse{file: file, span: query.Span, mayFetch: query.SpreadWidth > 0 && file.Path != "", waitsForDisk: diskWait > 0})
 }
 
 // checkObjectQuery compares query with the local manifest, and adds its epoch to
@@ -85,7 +87,7 @@ func (h *Handler) resolveObjectQuery(query *download.ObjectQuery) (file lookup.F
 }
 
 // admitObjectRead applies the block list and the bandwidth limits to a verifying client's read.
-func (h *Handler) admitObjectRead(r *httpserver.Request, query *download.ObjectQuery, file lookup.File) (err error) {
+func (h *Handler) admitObjectRead(r *httpserver.Request, query *download.ObjectQuery, file lookup.File, diskWait time.Duration) (err error) {
 	credential := h.Tokens.verify(query, h.ServerID)
 	if file.Path == "" {
 		file, err = h.resolveUnlisted(r, query, credential)
@@ -99,7 +101,7 @@ func (h *Handler) admitObjectRead(r *httpserver.Request, query *download.ObjectQ
 		}
 	}
 	sizeBytes := int64(content.ProofSize(query.Object.Size, query.Span)) + query.Span.Length
-	return r.Admit(bandwidth.Response{Class: credential.class, SizeBytes: sizeBytes, ReadBytes: query.ReadBytes, IsFile: true})
+	return r.Admit(bandwidth.Response{Class: credential.class, SizeBytes: sizeBytes, ReadBytes: query.ReadBytes, DiskWait: diskWait, IsFile: true})
 }
 
 // resolveUnlisted decides on a read of an object that the local manifest lacks. Either an epoch that

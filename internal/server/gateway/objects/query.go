@@ -54,7 +54,7 @@ func (b *bufferedResponse) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// maxRelayWait is the predicted wait for the link from which a reader is faster with a request to another server.
+// maxRelayWait is the predicted wait from which a reader is faster with a request to another server.
 const maxRelayWait = 20 * time.Millisecond
 
 // relayAfterAnswer sends encodedAnswer and then the file that it offers, if r asks for that and an
@@ -75,7 +75,9 @@ func (h *Handler) relayAfterAnswer(r *httpserver.Request, encodedAnswer []byte) 
 	if !response.mayFetch && !h.hasSpan(object, response.span) {
 		return false
 	}
-	isAdmitted := r.TryReadmit(bandwidth.Response{SizeBytes: int64(len(encodedAnswer)) + object.Size, IsFile: true, MaxWait: maxRelayWait})
+	isAdmitted := r.TryReadmit(bandwidth.Response{
+		SizeBytes: int64(len(encodedAnswer)) + object.Size, DiskWait: h.disk.predictWait(h.Reader, object, response.span), IsFile: true, MaxWait: maxRelayWait,
+	})
 	return isAdmitted && h.sendIntactSpan(r, response) == nil
 }
 

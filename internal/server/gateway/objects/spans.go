@@ -24,6 +24,8 @@ type spanResponse struct {
 	prefix []byte
 	// mayFetch lets a server without the bytes fetch them, if span is inside one piece.
 	mayFetch bool
+	// waitsForDisk sends the header before the disk is read, so that the reader can tell a busy server from a silent one.
+	waitsForDisk bool
 }
 
 func isInsideOnePiece(size int64, span content.Span) bool {
@@ -88,15 +90,21 @@ func (h *Handler) sendLocalSpan(r *httpserver.Request, response spanResponse) er
 		return errNotHeld
 	}
 	defer func() { _ = local.Close() }() // It is read-only.
-	if !r.IsHead {
-		local.Prefetch(span)
+	if response.waitsForDisk {
+		if !h.beginSpan(r, response) {
+			return nil
+		}
+		r.Flush()
 	}
-	proof, err := content.AppendProof(nil, local.CachedTree(), object.Size, span)
+	proof, err := h.disk.loadSpan(local, object, span)
 	if err != nil {
 		_ = h.Reader.ReportDamage(object.ID, err)
+		if response.waitsForDisk {
+			return nil // The client sees a short body.
+		}
 		return errNotHeld
 	}
-	if !h.beginSpan(r, response) {
+	if !response.waitsForDisk && !h.beginSpan(r, response) {
 		return nil
 	}
 	r.BufferBody(proof)

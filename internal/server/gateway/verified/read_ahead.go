@@ -73,7 +73,7 @@ func (c *rangeCopier) copyPiece() error {
 func (c *rangeCopier) extendReadAhead(firstOffset int64) error {
 	pieces, object, window := c.reader.cache, c.file.Object, c.computeWindow(maxWindowDuration)
 	// Fetches share the downlink, so more of them than cover the latency only delay the first one.
-	pipelineBytes := initialWindowBytes + c.computeWindow(time.Duration(c.minFetchLatency.Load()))
+	pipelineBytes := 2*initialWindowBytes + c.computeWindow(time.Duration(c.minFetchLatency.Load()))
 	end := min(c.end, firstOffset+min(window, pipelineBytes))
 	for offset := firstOffset + int64(len(c.readAhead))*cache.PieceSize; offset < end; offset += cache.PieceSize {
 		// A short range would waste most of a fetch, and so would a client that is slower than eviction.

@@ -1,0 +1,66 @@
+package objects_test
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// stalledDisk has no page cache. Its reads wait while mutex is locked.
+type stalledDisk struct {
+	backend.FileSystem
+	mutex sync.RWMutex
+}
+
+type stalledFile struct {
+	backend.File
+	disk *stalledDisk
+}
+
+func (d *stalledDisk) Open(path string) (backend.File, error) {
+	file, err := d.FileSystem.Open(path)
+	return stalledFile{file, d}, err
+}
+
+func (f stalledFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.disk.mutex.RLock()
+	defer f.disk.mutex.RUnlock()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestBusyDiskIsReportedAtOnceAndRefusesReadersWithAnAlternative(t *testing.T) {
+	catalog, disk, data := gatewaytest.NewCatalog(), &stalledDisk{FileSystem: backend.OS}, gatewaytest.GenerateData(100_000)
+	server := gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
+		store, err := objectstore.Open(t.TempDir(), objectstore.Options{FileSystem: disk})
+		if err != nil {
+			t.Fatal(err)
+		}
+		config.Local.(*gatewaytest.Server).Store = store
+	})
+	query := download.ObjectQuery{Object: gatewaytest.Publish(catalog, "f", data, server), Span: content.Span{Length: int64(len(data))}}
+	target := string(query.AppendTarget(nil))
+	disk.mutex.Lock()
+	resume := sync.OnceFunc(disk.mutex.Unlock)
+	defer resume()
+	go func() {
+		if response, err := http.Get(server.URL + target); err == nil {
+			_ = response.Body.Close()
+		}
+	}()
+	gatewaytest.WaitUntil(t, "a refusal", func() bool {
+		response, err := (&http.Client{Timeout: 100 * time.Millisecond}).Get(server.URL + target + "&wait=20")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable
+	})
+	header, _ := server.DialFrom("127.0.0.1").RequestHeader(target, http.StatusOK)
+	if load := download.ParseLoad(header.Get(download.LoadHeader)); load.Wait < 20*time.Millisecond {
+		t.Errorf("load = %+v, expected a wait of at least 20 ms", load)
+	}
+}
