@@ -28,6 +28,10 @@ outside local file systems. A rule without any clock, two observations of one ch
 That rule alone would never store a file that was just downloaded, and the first update would read everything. But `get` gives each file the archive's old modification time,
 and any write sets both times to one value. So such a file is safe at once, unless a program restores the time within the same tick.
 
+The first version read that metadata by the final name, after the rename. A tester, a model, found that this gave wrong bytes with exit code 0: if another run renamed a version with the same
+size and time in between, its inode got this run's hash. Comparing inode numbers would not do, since they are reused. The file is now held open across the rename, for two more system calls.
+`TestConcurrentVersionsWithOneSizeAndTimeNeverShareAHash` failed before that.
+
 ## One hash on all cores
 
 The library's hasher is parallel only within one write, so one core would copy all the bytes. `content.ComputeID` hands out blocks of 256 KiB in order, and each goroutine reads its own.

@@ -44,8 +44,11 @@ func TestUpdateTrustsTheHashCacheUntilTheFileChanges(t *testing.T) {
 			f.run(exitSuccess, get...)
 		}} {
 			info, cache := corrupt(), hashcache.Open(findCacheDirectory(), "copy")
-			cache.RecordWritten("file", info, info.ModTime(), hashcache.Facts{BLAKE3: content.DescribeBytes(expected["file"]).ID})
+			file, err := os.Open("copy/file")
+			f.checkNoError(err)
+			cache.RecordWritten("file", file, info.ModTime(), hashcache.Facts{BLAKE3: content.DescribeBytes(expected["file"]).ID})
 			cache.Close()
+			f.checkNoError(file.Close())
 			time.Sleep(settleTime)
 			f.checkContains(f.run(exitSuccess, append(get, "--json")...), `"downloaded_byte_count": 0`)
 			repair()

@@ -109,12 +109,12 @@ func (c *Cache) Compute(name string, file *os.File, read func() (Facts, error)) 
 }
 
 // RecordWritten stores the facts of a file that the caller has written, and then given the time modified and its name.
-// info is a result of Stat since then.
-func (c *Cache) RecordWritten(name string, info fs.FileInfo, modified time.Time, facts Facts) {
+// file was opened before it had that name, since another process may have replaced it there.
+func (c *Cache) RecordWritten(name string, file *os.File, modified time.Time, facts Facts) {
 	if c == nil {
 		return
 	}
-	if current, ok := c.findStamp(name, info); ok && current.modifiedUnixNano == modified.UnixNano() && current.hasDistinctTimes() {
+	if current, err := readStamp(file); err == nil && current.modifiedUnixNano == modified.UnixNano() && current.hasDistinctTimes() {
 		c.table.put(c.deriveKey(name, current), facts)
 	}
 }

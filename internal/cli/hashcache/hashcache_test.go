@@ -113,7 +113,10 @@ func TestOnlySettledStampIsStored(t *testing.T) {
 func TestWrittenFileIsStoredOnlyIfAWriteWouldShow(t *testing.T) {
 	cache, path := openFixture(t)
 	recordAndLookUp := func(modified time.Time) bool {
-		cache.RecordWritten("file", statFile(t, path), modified, testFacts)
+		file, err := os.Open(path)
+		requireNoError(t, err)
+		cache.RecordWritten("file", file, modified, testFacts)
+		requireNoError(t, file.Close())
 		_, isHit := cache.Lookup("file", statFile(t, path))
 		return isHit
 	}

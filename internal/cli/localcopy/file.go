@@ -13,6 +13,7 @@ import (
 	"math"
 	"os"
 	"path"
+	"syscall"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
@@ -89,6 +90,11 @@ func (d FileDownload) saveWithRetries(ctx context.Context, lock *lockFile) (resu
 	isWhole := d.Options.Range == client.Range{}
 	partial := newPartialFile(d.Directory, path.Base(d.Path), d.Options.Range, lock, d.Observer)
 	defer partial.abandon()
+	if isWhole {
+		partial.rename = func(privateName string) error {
+			return renameAndRecord(d.Comparer.Cache, d.Directory, privateName, d.Path, result.File)
+		}
+	}
 	options := d.Options
 	options.Prepare = func(file client.File) (_ int64, err error) {
 		if d.Options.Prepare != nil {
@@ -114,13 +120,10 @@ func (d FileDownload) saveWithRetries(ctx context.Context, lock *lockFile) (resu
 		}
 		partial.isPrivate = true
 	}
-	switch {
-	case errors.Is(err, errUnchanged):
+	if errors.Is(err, errUnchanged) {
 		lock.clearPrefix()
 		d.Observer.AddDone(0, result.File.Size-partial.reportedCount)
 		result.IsUnchanged, err = true, nil
-	case err == nil && isWhole:
-		recordSaved(d.Comparer.Cache, d.Directory, d.Path, result.File)
 	}
 	return result, err
 }
@@ -144,12 +147,19 @@ func (d FileDownload) fillPartial(ctx context.Context, partial *partialFile, opt
 	}
 }
 
-// recordSaved caches the hash of a file that has just received its time and its final name.
-func recordSaved(cache *hashcache.Cache, directory *os.Root, localPath string, file client.File) {
+// renameAndRecord gives the complete file privateName the last name of localPath, and caches its hash. It holds the
+// file open meanwhile, so that the entry is for that inode even if another process replaces it at once.
+func renameAndRecord(cache *hashcache.Cache, directory *os.Root, privateName, localPath string, file client.File) error {
 	if cache == nil {
-		return
+		return directory.Rename(privateName, path.Base(localPath))
 	}
-	if info, err := directory.Lstat(path.Base(localPath)); err == nil && info.Size() == file.Size {
-		cache.RecordWritten(localPath, info, clampFileTime(file.Modified), hashcache.Facts{BLAKE3: file.BLAKE3})
+	if opened, err := directory.OpenFile(privateName, os.O_RDONLY|syscall.O_NONBLOCK, 0); err == nil {
+		if err = directory.Rename(privateName, path.Base(localPath)); err == nil {
+			cache.RecordWritten(localPath, opened, clampFileTime(file.Modified), hashcache.Facts{BLAKE3: file.BLAKE3})
+		}
+		if _ = opened.Close(); err == nil { // It is read-only.
+			return nil
+		}
 	}
+	return directory.Rename(privateName, path.Base(localPath)) // Some network file systems rename no open file.
 }

@@ -43,6 +43,8 @@ type partialFile struct {
 	selection client.Range
 	lock      *lockFile
 	observer  Observer
+	// rename gives the complete file its final name.
+	rename func(privateName string) error
 	// maxResumedCount bounds the bytes of an earlier run that are kept.
 	maxResumedCount int64
 	// isPrivate selects a name that no other process uses, and that no later run continues.
@@ -64,6 +66,7 @@ type partialFile struct {
 
 func newPartialFile(directory *os.Root, finalName string, selection client.Range, lock *lockFile, observer Observer) *partialFile {
 	partial := &partialFile{directory: directory, finalName: finalName, selection: selection, lock: lock, observer: observer}
+	partial.rename = func(privateName string) error { return directory.Rename(privateName, finalName) }
 	if selection == (client.Range{}) {
 		partial.maxResumedCount = math.MaxInt64
 	}
@@ -192,7 +195,7 @@ func (p *partialFile) commit(modified time.Time) error {
 		return errPartialLost
 	}
 	_ = p.directory.Chtimes(privateName, time.Time{}, clampFileTime(modified)) // A shared file system may allow it only to the mount's owner.
-	if err := p.directory.Rename(privateName, p.finalName); err != nil {
+	if err := p.rename(privateName); err != nil {
 		return p.rollBackCommit(privateName, err)
 	}
 	return nil

@@ -200,11 +200,9 @@ func reopenFile(directory *os.Root, name string, finishWrites func(*os.File) err
 func (w *smallFileWriter) commitFile(directory *os.Root, file *smallFile, err error) {
 	target := file.target
 	if err == nil {
-		err = convertNameError(directory.Rename(file.partialName, path.Base(target.Path)))
+		err = convertNameError(renameAndRecord(w.saver.Comparer.Cache, directory, file.partialName, target.Path, target.File))
 	}
-	if err == nil {
-		recordSaved(w.saver.Comparer.Cache, directory, target.Path, target.File)
-	} else if removeErr := directory.Remove(file.partialName); errors.Is(removeErr, fs.ErrNotExist) && errors.Is(err, errInvalidName) {
+	if err != nil && errors.Is(directory.Remove(file.partialName), fs.ErrNotExist) && errors.Is(err, errInvalidName) {
 		err = errPartialLost
 	}
 	// Another run removes the partial files of a path once it has saved that path.
