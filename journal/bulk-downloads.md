@@ -70,10 +70,15 @@ On a loaded machine that collapsed to 7 requests and 70 MB/s, because delay from
 Distant requests in slow start also took the whole limit for seconds, and left the near holder idle.
 
 The chosen rule keeps the gain constant, and uses delay only to stop opening connections. That cannot collapse. Requests inside the region ignore the others.
+Local, alternating, `mixed` from `eu` took 2.08 and 2.10 s against 2.75 and 3.25 s, with 76 connections. Two further faults showed in its traces.
+
+- The last small files waited up to 10 s for a full batch, whose size counted the bytes of a stalled request. That wait now ends after 10 ms.
+- Distant holders stopped 0.8 s before the end of `large`, because the rule compared them with the link's peak rate. It now uses the rate of the faster holders.
 
 ## Other measurements
 
 | Case | Result |
 |---|---|
 | 100 GB, sparse, from 4 servers on loopback, of which 2 stopped after 10 s; the bytes were discarded | 34 s, with a heap of at most 129 MiB (local) |
+| `get -r` of 100,000 files of 25 KB at 1 Gbit/s to ext4, without a route for 305 s | It finished 17 s after the route returned, with 1.6 GiB left, in 183 MiB (local) |
 | `benchmarks/joining-server.sh` on ext4 | 10,200 files/s; rsync without a sync 8,900 (local) |

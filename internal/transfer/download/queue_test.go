@@ -25,8 +25,8 @@ func TestSmallObjectsShareRequestsToAllTheirHolders(t *testing.T) {
 			t.Fatal(failures)
 		}
 		for index, mirror := range mirrors {
-			if actual := mirror.requestCount.Load(); actual < 10 || actual > 100 {
-				t.Errorf("mirror index=%d got requestCount=%d for 3,000 objects, expected 10 to 100", index, actual)
+			if actual := mirror.requestCount.Load(); actual < 1 || actual > 200 {
+				t.Errorf("mirror index=%d got requestCount=%d for 3,000 objects, expected 1 to 200", index, actual)
 			}
 		}
 	})

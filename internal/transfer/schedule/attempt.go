@@ -81,9 +81,8 @@ type Attempt struct {
 	serverBytes  int64
 	// windowBytes is the predicted TCP window at the start of the response.
 	windowBytes int64
-	// reservedRate is 0 unless a backlog has admitted the job. bulkBytes is 0 after releaseLink.
-	reservedRate float64
-	bulkBytes    int64
+	// bulk is zero unless a backlog has admitted the job.
+	bulk bulkAttempt
 }
 
 func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attempt {
@@ -133,6 +132,9 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 			s.distances.deviation = max(s.distances.deviation, (now.Sub(a.sentAt)-source.roundTrip)/4)
 		}
 		s.distances.recordLatency(source, a.sentAt, now)
+	}
+	if j.task.batch != nil {
+		s.bulk.recordLatency(now, source, now.Sub(a.sentAt))
 	}
 	source.respondedAt, source.failure = now, nil
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
@@ -321,8 +323,7 @@ func (a *Attempt) end(now time.Time, lostBytes int64) {
 	j.running = slices.DeleteFunc(j.running, func(other *Attempt) bool { return other == a })
 	j.setSearchState(a.candidate, unasked)
 	source.pendingBytes -= a.pendingBytes
-	source.reservedRate -= a.reservedRate
-	a.releaseLink()
+	a.releaseRate()
 	s.congestion.recordEnd(now, a)
 	if a.receivedBytes >= minStreamBytes {
 		s.link.addStreams(now, -1)

@@ -15,6 +15,8 @@ const (
 	minBatchBytes     = 64 << 10
 	// maxBatchTime bounds the time for which a batch occupies its holder's link.
 	maxBatchTime = 50 * time.Millisecond
+	// Parts that would not fill a batch wait for further ones until maxGatherTime after the last full one.
+	maxGatherTime = 10 * time.Millisecond
 	// maxUnassignedCount bounds the running parts without a usable holder, whose jobs wait or search.
 	maxUnassignedCount = 64
 )
@@ -72,6 +74,7 @@ type Backlog[T any] struct {
 	waitingBytes, runningBytes int64
 	// assignedCount running batches have a holder, and unassignedCount have none.
 	waitingCount, assignedCount, unassignedCount int
+	gatherUntil                                  time.Time
 }
 
 // NewBacklog returns an empty backlog of s.
@@ -138,15 +141,17 @@ func (b *Backlog[T]) Take(now time.Time) *Batch[T] {
 		return b.newBatch(nil, []*Part[T]{first})
 	}
 	isGathering := first.ByteCount < b.computeShare() && b.waitingBytes < 2*b.computeShare() && b.waitingCount < 2*MaxBatchPartCount
-	isBelowShare := chosen != nil && s.bulk.isBelowShare(b.assignedCount)
-	if isGathering || (!isBelowShare && !s.bulk.hasRoom(now, &s.link, s.distances.deviation)) {
+	if isGathering && now.Before(b.gatherUntil) {
 		return nil
 	}
-	if chosen == nil || (!isBelowShare && !chosen.server.hasBulkRoom(now)) {
+	if chosen == nil || (!s.bulk.isBelowShare(b.assignedCount) && !s.hasBulkRoom(now, chosen.server)) {
 		chosen = b.chooseHolder(now)
 	}
 	if chosen == nil {
 		return nil
+	}
+	if !isGathering {
+		b.gatherUntil = now.Add(maxGatherTime)
 	}
 	return b.newBatch(chosen, b.collectParts(now, chosen))
 }
@@ -169,8 +174,9 @@ func (b *Backlog[T]) isUsable(now time.Time, h *holder[T]) bool {
 
 // predictFinishTime returns the time that h needs for a batch that begins with part.
 func (b *Backlog[T]) predictFinishTime(now time.Time, h *holder[T], part *Part[T]) time.Duration {
-	byteCount := max(part.ByteCount, minBatchBytes)
-	return b.scheduler.predictBulkTime(now, h.server, byteCount) + computeTransferTime(h.server.pendingBytes, h.server.predictBulkRate(now))
+	byteCount := max(part.ByteCount, 2*minBatchBytes)
+	queueTime := h.server.predictRoundTrip()/2 + computeTransferTime(h.server.pendingBytes+byteCount, h.server.predictBulkRate(now))
+	return max(b.scheduler.predictBulkTime(now, h.server, byteCount), queueTime)
 }
 
 // findBestHolder returns the usable holder that would deliver part first, with or without room, or nil.
@@ -186,22 +192,31 @@ func (b *Backlog[T]) findBestHolder(now time.Time, part *Part[T]) (best *holder[
 	return best, bestTime
 }
 
-// chooseHolder returns the holder with room that would finish its next batch first, or nil. One that would finish
-// after the whole backlog is left out, unless no other holder of its part is faster.
+// chooseHolder returns the holder with room that would finish its next batch first, or nil. It must finish before the
+// faster holders would have emptied the backlog without it, unless it is the fastest one of its part.
 func (b *Backlog[T]) chooseHolder(now time.Time) (best *holder[T]) {
-	horizon, bestTime := computeTransferTime(b.waitingBytes+b.runningBytes/2, b.scheduler.bulk.predictRate(now)), never
+	s, bestTime := b.scheduler, never
 	for _, next := range b.holders {
 		part := next.parts.peek()
-		if part == nil || !next.server.hasBulkRoom(now) || !b.isUsable(now, next) {
+		if part == nil || !s.hasBulkRoom(now, next.server) || !b.isUsable(now, next) {
 			continue
 		}
-		finishTime := b.predictFinishTime(now, next, part)
-		if finishTime >= bestTime {
-			continue
-		}
-		if _, otherTime := b.findBestHolder(now, part); finishTime <= max(horizon, otherTime) {
+		if finishTime := b.predictFinishTime(now, next, part); finishTime < bestTime {
 			best, bestTime = next, finishTime
 		}
+	}
+	if best == nil {
+		return nil
+	}
+	var fasterRate float64
+	part := best.parts.peek()
+	for _, other := range b.holders {
+		if other.server.runningCount > 0 && b.predictFinishTime(now, other, part) < bestTime {
+			fasterRate += min(other.server.reserved.rate, other.server.predictBulkRate(now))
+		}
+	}
+	if _, fastestTime := b.findBestHolder(now, part); bestTime > max(computeTransferTime(b.waitingBytes, fasterRate), fastestTime) {
+		return nil
 	}
 	return best
 }

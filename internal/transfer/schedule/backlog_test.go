@@ -90,3 +90,55 @@ func TestSlowResponseIsHedgedOnlyOnceNoPartWaits(t *testing.T) {
 		t.Error("no hedge has started for the last part")
 	}
 }
+
+func TestDistantRequestsLeaveRoomForTheRegion(t *testing.T) {
+	f, mirrors := newNearAndFarFixture()
+	mirrors = append(mirrors, newMirrors("far", 4)[1:]...)
+	backlog := NewBacklog[int](f.Scheduler)
+	addPieces(backlog, 10_000, mirrors)
+	attempts, _ := f.startBatches(backlog, mirrors)
+	for _, near := range attempts[mirrors[0].URL] {
+		f.deliver(near)
+	}
+	f.bulk.peakRate = 25 << 20
+	if attempts, batches := f.startBatches(backlog, mirrors); len(batches) < 2 || len(attempts) != 1 || attempts[mirrors[0].URL] == nil {
+		t.Errorf("requestCount=%d to serverCount=%d, expected several, all inside the region", len(batches), len(attempts))
+	}
+}
+
+func TestFullLinkGetsNoFurtherConnection(t *testing.T) {
+	f, mirrors := newFixture(), newMirrors("near", 7)
+	f.measure(testRoundTrip, mirrors...)
+	backlog := NewBacklog[int](f.Scheduler)
+	addPieces(backlog, 10_000, mirrors)
+	f.link.capacity, f.bulk.peakRate, f.bulk.updatedAt = 100<<20, 100<<20, f.now
+	attempts, _ := f.startBatches(backlog, mirrors)
+	f.advance(3 * testRoundTrip)
+	for _, mirror := range mirrors {
+		for _, delayed := range attempts[mirror.URL] {
+			delayed.RecordHeader(f.now, Header{})
+		}
+	}
+	f.bulk.peakRate *= 4
+	if _, batches := f.startBatches(backlog, mirrors); len(batches) != 0 {
+		t.Errorf("requestCount=%d while headers are late, expected 0", len(batches))
+	}
+	f.bulk.queueDelay = 0
+	if _, batches := f.startBatches(backlog, mirrors); len(batches) == 0 {
+		t.Error("no request has started without that delay")
+	}
+}
+
+func TestLastSmallPartDoesNotWaitForRunningRequests(t *testing.T) {
+	f, mirrors := newNearAndFarFixture()
+	backlog := NewBacklog[int](f.Scheduler)
+	addPieces(backlog, 4, mirrors)
+	f.startBatches(backlog, mirrors)
+	backlog.Add(&Part[int]{ByteCount: 100}, mirrors)
+	for _, expected := range []int{0, 1} {
+		if _, batches := f.startBatches(backlog, mirrors); len(batches) != expected {
+			t.Errorf("batchCount=%d, expected %d", len(batches), expected)
+		}
+		f.advance(maxGatherTime)
+	}
+}

@@ -31,7 +31,7 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 		deadline = a.computeTransferDeadline(now)
 	}
 	if due := maxTime(deadline, minTime(s.starvedUntil, deadline.Add(silenceFactor*maxTimerLag))); !now.Before(due) {
-		a.releaseLink()
+		a.recordLateness(now)
 		if !a.hasResponse() && !a.server.respondedAt.After(a.sentAt) {
 			a.server.overdueAt = now
 		}

@@ -40,9 +40,9 @@ type server struct {
 	respondedAt                 time.Time
 	// overdueAt is when a header was last found missing, with no response since its request.
 	overdueAt time.Time
-	// reservedRate is the sum of [Attempt.reserveRate]. No backlog uses the server before cappedUntil.
-	reservedRate float64
-	cappedUntil  time.Time
+	bulkServer
+	// No backlog uses the server before cappedUntil.
+	cappedUntil time.Time
 
 	// load is the last report, made at loadAt about a response of loadBytes.
 	load      Load
