@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/deadline"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 )
 
@@ -24,9 +25,11 @@ func TestSoleSignerStopsDenyingTheEpochOfItsLock(t *testing.T) {
 				t.Errorf("voterCount=%d, beside a lock of %v: %+v, expected no marked read", voterCount, freshness.Lifetime, result)
 			}
 			lockHeader()
+			// A nonce that is signed after this time would outlast the first lock by more than MaxWait.
+			lastSignedAt := time.Now().Add(freshness.MaxWait - deadline.NonceRemaining)
 			m.readFor(time.Second, 100*time.Millisecond, m.servers)
+			time.Sleep(time.Until(lastSignedAt) + time.Millisecond)
 			lockHeader() // A later round must not extend the deadline.
-			time.Sleep(freshness.MaxWait - 2*time.Second)
 			if result := m.readFor(time.Minute, 100*time.Millisecond, m.servers); result.markedCount != result.readCount {
 				t.Errorf("voterCount=%d, after an old lock: %+v, expected only marked reads", voterCount, result)
 			}

@@ -365,3 +365,13 @@ func TestKnownIssueOfflineDiskKeepsUncertifiedUploads(t *testing.T) {
 	orphanCount := len(listStored(h.directories[0]))
 	knownissue.ExpectFailure(t, orphanCount == 0, "orphanCount=%d objects outlast their pin", orphanCount)
 }
+
+// The servers stand for two machines with the package's default data directory.
+func TestKnownIssueDiskOfAServerWithTheSameDataDirectoryIsAccepted(t *testing.T) {
+	h := newDiskHarness(t)
+	h.stop()
+	requireError(t, errors.Join(os.RemoveAll(h.config.DataDirectory), os.Mkdir(h.config.DataDirectory, 0o700)), nil)
+	h.config.Server = h.archive.AdminKey.Public()
+	err := h.start().Disks().Prepare(h.directories[0], false)
+	knownissue.ExpectFailure(t, errors.Is(err, backend.ErrForeign), "Prepare = %v for another server's disk", err)
+}
