@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"io"
 	"iter"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/publish"
@@ -40,13 +41,19 @@ func (p *Publisher) PublishSorted(ctx context.Context, files iter.Seq2[SourceFil
 // FetchSaveCertificate returns the contents of a save certificate file for files, which must be in the
 // newest epoch. `mirrormesh certificate verify` checks it offline.
 func (c *Client) FetchSaveCertificate(ctx context.Context, files []PublishedFile) ([]byte, error) {
-	return publish.FetchSaveCertificate(ctx, c.session, files)
+	return publish.FetchSaveCertificate(ctx, c.session, files, 0)
 }
 
 // FetchSaveCertificateAt is [Client.FetchSaveCertificate] for files that were in epoch, such as that of a
 // [PublishResult]. Servers can prove the files of a past epoch for some minutes after its end.
 func (c *Client) FetchSaveCertificateAt(ctx context.Context, files []PublishedFile, epoch uint64) ([]byte, error) {
-	return publish.FetchSaveCertificateAt(ctx, c.session, files, epoch)
+	return publish.FetchSaveCertificate(ctx, c.session, files, epoch)
+}
+
+// WriteSaveCertificate is [Client.FetchSaveCertificateAt] in memory that barely grows with the number of files, which it iterates twice.
+// Epoch 0 is the newest. After an error, output has an incomplete certificate.
+func (c *Client) WriteSaveCertificate(ctx context.Context, files iter.Seq2[PublishedFile, error], epoch uint64, output io.Writer) error {
+	return publish.WriteSaveCertificate(ctx, c.session, files, epoch, output)
 }
 
 // RestoreVersions makes versions in [StateRestorable] superseded, so that they are readable, audited

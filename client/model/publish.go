@@ -118,6 +118,11 @@ type PublishOptions struct {
 	Incremental bool
 	// MaxListedCount, if positive, limits each list of the result to that many changed files.
 	MaxListedCount int
+	// OnPlanned, if not nil, gets every outcome in byte order of the paths, whatever MaxListedCount is, with only the hashes that
+	// are known by then. Each plan of the call starts again at index 0, and the last one counts.
+	OnPlanned func(index int, file PublishedFile)
+	// OnRestored, if not nil, gets the paths that RestoredCount counts, one at a time.
+	OnRestored func(path string)
 	// CheckSource, if not nil, is called after the uploads and before the last change is submitted. Its error ends the call.
 	CheckSource func(context.Context) error
 	// DryRun checks everything and changes nothing.

@@ -12,13 +12,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/gctuning"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/outcomes"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 )
 
 func init() { registerCommand(newPublishCommand) }
+
+// publishHeapBytes keeps publish within 300 MiB. Its live heap is that of the batches in progress.
+const publishHeapBytes = 180 << 20
 
 // publisherFlags are the flags of the commands that sign as a publisher.
 type publisherFlags struct {
@@ -87,6 +92,7 @@ SOURCE may be s3://BUCKET/PREFIX, which is read with your AWS configuration. --u
 			if err != nil {
 				return err
 			}
+			gctuning.SetTarget(publishHeapBytes)
 			return flags.runWithPublisher(command, global, func(archive *client.Client, publisher *client.Publisher) error {
 				return runPublish(command, global, flags, sourcePath, archive, publisher)
 			})
@@ -121,7 +127,7 @@ SOURCE may be s3://BUCKET/PREFIX, which is read with your AWS configuration. --u
 
 // newOptions makes the source the whole of its directory if it may replace or delete files there.
 func (f publishFlags) newOptions(tree *source.Tree) client.PublishOptions {
-	options := client.PublishOptions{Replace: f.replace, Delete: f.delete, Restore: f.restore, Incremental: f.isIncremental, AllowPurged: f.allowPurged, DryRun: f.dryRun}
+	options := client.PublishOptions{Replace: f.replace, Delete: f.delete, Restore: f.restore, Incremental: f.isIncremental, AllowPurged: f.allowPurged, DryRun: f.dryRun, MaxListedCount: maxPrintedFileCount}
 	if tree.IsSingleFile || f.keepExtra || (!f.replace && !f.delete) {
 		return options
 	}
@@ -169,8 +175,10 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if err := flags.checkSourceKeys(ctx, archive, keys); err != nil {
 		return err
 	}
-	if !global.json && (flags.certificateFile == "" || flags.dryRun) { // Only those name every file.
-		options.MaxListedCount = maxPrintedFileCount
+	var log outcomes.Log
+	defer log.Close()
+	if global.json || flags.certificateFile != "" { // Only those name every file.
+		log.Attach(&options)
 	}
 	if flags.isImport(sourcePath) { // Opening an object sends no request.
 		options.CheckSource = tree.CheckUnchanged
@@ -190,14 +198,7 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 		}
 	}
 	if flags.certificateFile != "" && !flags.dryRun {
-		data, err := archive.FetchSaveCertificate(ctx, result.Files)
-		if err != nil && archive.Epoch().Number > result.Epoch.Number { // Another publisher may have replaced a file.
-			data, err = archive.FetchSaveCertificateAt(ctx, result.Files, result.Epoch.Number)
-		}
-		if err == nil {
-			err = durable.WriteOutput(flags.certificateFile, data)
-		}
-		if err != nil {
+		if err := writeSaveCertificate(ctx, archive, log.ListFiles(false), result.Epoch.Number, flags.certificateFile); err != nil {
 			return fmt.Errorf("the files are saved, but the certificate was not written; repeat the command: %w", err)
 		}
 	}
@@ -205,15 +206,15 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if tree.IsSingleFile {
 		files(func(file client.SourceFile, _ error) bool { publishedPath = file.Path; return false })
 	}
-	return printPublication(command, global, result, publishedPath, flags.dryRun, tree.ByteCount)
+	return printPublication(command, global, result, &log, publishedPath, flags.dryRun, tree.ByteCount)
 }
 
-func printPublication(command *cobra.Command, global *globalOptions, result client.PublishResult, publishedPath string, isDryRun bool, byteCount int64) error {
+func printPublication(command *cobra.Command, global *globalOptions, result client.PublishResult, log *outcomes.Log, publishedPath string, isDryRun bool, byteCount int64) error {
 	summary := map[string]any{
 		"epoch": result.Epoch.Number, "manifest_root": result.Epoch.ManifestRoot, "dry_run": isDryRun,
-		"file_count": len(result.Files), "byte_count": byteCount, "files": result.Files, "restored_count": result.RestoredCount,
+		"file_count": result.AddedCount + result.ReplacedCount + result.UnchangedCount, "byte_count": byteCount, "files": textfile.List[client.PublishedFile](log.ListFiles(false)), "restored_count": result.RestoredCount,
 		"added_count": result.AddedCount, "replaced_count": result.ReplacedCount, "unchanged_count": result.UnchangedCount,
-		"deleted_count": result.DeletedCount, "deleted": result.Deleted,
+		"deleted_count": result.DeletedCount, "deleted": textfile.List[client.PublishedFile](log.ListFiles(true)),
 	}
 	epochLine := fmt.Sprintf("Epoch %d, manifest root %s", result.Epoch.Number, result.Epoch.ManifestRoot)
 	if result.Epoch.Time.IsZero() {
@@ -226,7 +227,10 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 	if !isDryRun {
 		summary["url"] = result.BaseURL + (&url.URL{Path: publishedPath}).EscapedPath()
 	}
-	return global.printResult(command, summary, func(output io.Writer) {
+	if global.json {
+		return textfile.WriteJSON(command.OutOrStdout(), summary)
+	}
+	return global.printResult(command, nil, func(output io.Writer) {
 		totals := fmt.Sprintf("%d added, %d replaced, %d unchanged (%s)",
 			result.AddedCount, result.ReplacedCount, result.UnchangedCount, formatBytes(byteCount))
 		if result.DeletedCount > 0 {

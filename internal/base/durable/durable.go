@@ -3,8 +3,10 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,12 +17,12 @@ import (
 // WriteFile atomically replaces path with data. The file is synced before the rename, so
 // the name never refers to partial contents, and the directory after it, so the name persists.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	return publishFile(path, data, mode, os.Rename, (*os.File).Sync)
+	return publishFile(path, bytes.NewReader(data), mode, os.Rename, (*os.File).Sync)
 }
 
 // CreateFile is [WriteFile], but fails with [fs.ErrExist] if path exists. Like [WriteOutput], it needs no fsync.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
-	return publishFile(path, data, mode, linkOrRename, SyncIfSupported)
+	return publishFile(path, bytes.NewReader(data), mode, linkOrRename, SyncIfSupported)
 }
 
 // linkOrRename gives temporaryPath the name path, which must not exist. Without hard links, as on exFAT,
@@ -51,13 +53,13 @@ func ignoreUnsupported(err error) error {
 // SyncIfSupported is [os.File.Sync], but succeeds on a file system that does not implement it.
 func SyncIfSupported(file *os.File) error { return ignoreUnsupported(file.Sync()) }
 
-func publishFile(path string, data []byte, mode fs.FileMode, publish func(temporaryPath, path string) error, sync func(*os.File) error) error {
+func publishFile(path string, contents io.Reader, mode fs.FileMode, publish func(temporaryPath, path string) error, sync func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // Absent after a rename.
-	_, err = file.Write(data)
+	_, err = io.Copy(file, contents)
 	// A CIFS or exFAT mount has fixed modes.
 	err = errors.Join(err, ignoreUnsupported(file.Chmod(mode)), sync(file), file.Close())
 	if err == nil {

@@ -1,7 +1,9 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -40,14 +42,17 @@ func OpenStream(path string) (*os.File, error) { return os.OpenFile(path, os.O_W
 
 // WriteOutput writes data to a path that a user has named: in place to a stream, and otherwise like [WriteFile],
 // but also on a file system without fsync.
-func WriteOutput(path string, data []byte) error {
+func WriteOutput(path string, data []byte) error { return CopyOutput(path, bytes.NewReader(data)) }
+
+// CopyOutput is [WriteOutput] for the bytes of contents.
+func CopyOutput(path string, contents io.Reader) error {
 	if !IsStream(path) {
-		return publishFile(path, data, 0o644, os.Rename, SyncIfSupported)
+		return publishFile(path, contents, 0o644, os.Rename, SyncIfSupported)
 	}
 	stream, err := OpenStream(path)
 	if err != nil {
 		return err
 	}
-	_, err = stream.Write(data)
+	_, err = io.Copy(stream, contents)
 	return errors.Join(err, stream.Close())
 }

@@ -84,7 +84,7 @@ func (s *spool[V]) spill() (err error) {
 	}
 	s.database, err = pebble.Open(s.directory, &pebble.Options{
 		DisableWAL: true, Logger: spoolLogger{pebble.DefaultLogger}, EventListener: &pebble.EventListener{BackgroundError: onError},
-		CacheSize: 24 << 20, L0StopWritesThreshold: 64,
+		CacheSize: 12 << 20, L0StopWritesThreshold: 64,
 	})
 	for key, value := range s.resident {
 		if err == nil {

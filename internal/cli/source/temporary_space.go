@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tempfile"
 )
 
 // maxPreferredSize bounds the objects that are kept if not all fit. A second request costs them the most for each byte.
@@ -22,14 +23,14 @@ type temporarySpace struct {
 	transient *semaphore.Weighted
 	// keptBytes is the length of the ranges that are reserved in the file that getKept creates.
 	keptBytes atomic.Int64
-	getKept   func() (temporaryFile, error)
+	getKept   func() (tempfile.File, error)
 	isCreated atomic.Bool
 }
 
 func newTemporarySpace(limitBytes int64) *temporarySpace {
 	s := &temporarySpace{halfBytes: limitBytes / 2, transient: semaphore.NewWeighted(limitBytes / 2)}
-	s.getKept = sync.OnceValues(func() (temporaryFile, error) {
-		file, err := createTemporaryFile()
+	s.getKept = sync.OnceValues(func() (tempfile.File, error) {
+		file, err := tempfile.Create()
 		s.isCreated.Store(err == nil)
 		return file, err
 	})
@@ -51,9 +52,9 @@ func (s *temporarySpace) reserveKept(size, sourceBytes int64) (offset int64, ok 
 func (s *temporarySpace) writeKept(offset int64, contents io.Reader) error {
 	file, err := s.getKept()
 	if err != nil {
-		return err
+		return explainSpaceError(err)
 	}
-	return file.write(offset, contents)
+	return writeDownload(file, offset, contents)
 }
 
 // openKept follows a successful writeKept.
@@ -68,14 +69,14 @@ func (s *temporarySpace) useTransient(ctx context.Context, size int64, contents 
 		return err
 	}
 	defer s.transient.Release(size)
-	file, err := createTemporaryFile()
+	file, err := tempfile.Create()
 	if err != nil {
-		return err
+		return explainSpaceError(err)
 	}
-	if err = file.write(0, contents); err == nil {
+	if err = writeDownload(file, 0, contents); err == nil {
 		err = use(io.NewSectionReader(file, 0, size))
 	}
-	return errors.Join(err, file.delete())
+	return errors.Join(err, file.Close())
 }
 
 func (s *temporarySpace) close() error {
@@ -83,24 +84,10 @@ func (s *temporarySpace) close() error {
 		return nil
 	}
 	file, _ := s.getKept()
-	return file.delete()
+	return file.Close()
 }
 
-// temporaryFile has no name where the system permits that, so that even SIGKILL frees its space.
-type temporaryFile struct {
-	*os.File
-	hasName bool
-}
-
-func createTemporaryFile() (temporaryFile, error) {
-	file, err := os.CreateTemp("", "mirrormesh-import-")
-	if err != nil {
-		return temporaryFile{}, explainSpaceError(err)
-	}
-	return temporaryFile{File: file, hasName: os.Remove(file.Name()) != nil}, nil
-}
-
-func (f temporaryFile) write(offset int64, contents io.Reader) error {
+func writeDownload(file tempfile.File, offset int64, contents io.Reader) error {
 	block, _ := blockPool.Get().(*[blockBytes]byte)
 	defer blockPool.Put(block)
 	for count := blockBytes; count == blockBytes; offset += blockBytes {
@@ -108,18 +95,11 @@ func (f temporaryFile) write(offset int64, contents io.Reader) error {
 		if count, err = readBlock(contents, block); err != nil {
 			return err
 		}
-		if _, err := f.WriteAt(block[:count], offset); err != nil {
+		if _, err := file.WriteAt(block[:count], offset); err != nil {
 			return explainSpaceError(err)
 		}
 	}
 	return nil
-}
-
-func (f temporaryFile) delete() error {
-	if err := f.Close(); err != nil || !f.hasName {
-		return err
-	}
-	return os.Remove(f.Name())
 }
 
 func explainSpaceError(err error) error {

@@ -63,6 +63,7 @@ func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body 
 	}
 	save := &batchSave{draft: draft{body: body}, checkSource: checkSource, substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
 	var deletions []changeset.Operation
+	save.body.Operations, save.items = slices.Grow(save.body.Operations, len(files)), make([]upload.Item, 0, len(files))
 	for _, file := range files {
 		if file.Action == model.ActionDelete {
 			deletions = append(deletions, file.newOperation())

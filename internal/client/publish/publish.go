@@ -16,13 +16,10 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
@@ -115,7 +112,7 @@ func publishSources(ctx context.Context, p *Publisher, files iter.Seq2[*model.So
 	attempt := &speculation{findStartEpoch: findStartEpoch, needsDirectory: !p.hasDirectory()}
 	polls.Go(func() { _, _ = findStartEpoch() })    // Later calls return its result.
 	polls.Go(func() { _, _ = p.getDirectory(ctx) }) // The upload repeats it after a failure.
-	plan := &publication{Publisher: p, options: options, sources: sources, progress: progressCounter{onProgress: options.OnProgress}}
+	plan := &publication{Publisher: p, options: options, sources: sources, restored: restoredSet{onRestored: options.OnRestored}, progress: progressCounter{onProgress: options.OnProgress}}
 	if !attempt.planPublication(ctx, plan) {
 		if _, err := findStartEpoch(); err != nil {
 			return model.PublishResult{}, err
@@ -186,38 +183,4 @@ func (p *publication) describeResult(epoch model.Epoch) model.PublishResult {
 	result.Epoch, result.RestoredCount = epoch, p.restored.count
 	result.Files, result.Deleted = listOutcomes(p.summary.listed, p.restored.isRestored), listOutcomes(p.summary.deleted, nil)
 	return result
-}
-
-// FetchSaveCertificate implements client.Client.FetchSaveCertificate.
-func FetchSaveCertificate(ctx context.Context, c *session.Client, files []model.PublishedFile) ([]byte, error) {
-	chain, err := c.FetchChain(ctx, certificate.GenesisCheckpoint(c.Genesis))
-	if err != nil {
-		return nil, fmt.Errorf("fetch the save certificate: %w", err)
-	}
-	return buildSaveCertificate(ctx, c, chain, files)
-}
-
-// FetchSaveCertificateAt implements client.Client.FetchSaveCertificateAt.
-func FetchSaveCertificateAt(ctx context.Context, c *session.Client, files []model.PublishedFile, epoch uint64) ([]byte, error) {
-	chain, err := c.FetchChainUntil(ctx, certificate.GenesisCheckpoint(c.Genesis), epoch)
-	if err != nil {
-		return nil, fmt.Errorf("fetch the save certificate of epoch=%d: %w", epoch, err)
-	}
-	return buildSaveCertificate(ctx, c, chain, files)
-}
-
-func buildSaveCertificate(ctx context.Context, c *session.Client, chain certificate.Chain, files []model.PublishedFile) ([]byte, error) {
-	paths, claims := make([]string, len(files)), make([]saveproof.Claim, len(files))
-	for index, file := range files {
-		paths[index], claims[index] = file.Path, saveproof.NewClaim(file.Path, getPublishedObject(file))
-	}
-	proof, err := c.LookupPaths(ctx, chain.Latest.Header, paths, 0)
-	if err != nil {
-		return nil, fmt.Errorf("fetch the save certificate: %w", err)
-	}
-	file, err := saveproof.New(c.Genesis, chain, claims, proof.Pages)
-	if err != nil {
-		return nil, fmt.Errorf("build the save certificate: %w", err)
-	}
-	return textfile.EncodeJSON(file), nil
 }

@@ -14,6 +14,7 @@ type restoredSet struct {
 	count int
 	// isRestored is by path, and nil unless the result lists every file.
 	isRestored map[string]bool
+	onRestored func(path string)
 }
 
 func (s *restoredSet) addFiles(files []*plannedFile) {
@@ -25,6 +26,9 @@ func (s *restoredSet) addFiles(files []*plannedFile) {
 		}
 		if s.count++; s.isRestored != nil {
 			s.isRestored[file.Path] = true
+		}
+		if s.onRestored != nil {
+			s.onRestored(file.Path)
 		}
 	}
 }

@@ -57,6 +57,9 @@ func (s *planSummary) checkExtraPaths() error {
 
 func (s *planSummary) addOutcome(file *plannedFile) {
 	result, list := &s.result, &s.listed
+	if s.options.OnPlanned != nil {
+		s.options.OnPlanned(result.AddedCount+result.ReplacedCount+result.UnchangedCount+result.DeletedCount, *file.PublishedFile)
+	}
 	switch file.Action {
 	case model.ActionAdd:
 		result.AddedCount++
