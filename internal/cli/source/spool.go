@@ -48,10 +48,11 @@ func (s *spool[V]) get(key string) (value V, ok bool, _ error) {
 
 func (s *spool[V]) set(key string, value V) error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.database != nil {
+	if s.database != nil { // It takes concurrent writes.
+		s.mutex.Unlock()
 		return s.store(key, value)
 	}
+	defer s.mutex.Unlock()
 	if s.resident == nil {
 		s.resident = map[string]V{}
 	}

@@ -46,18 +46,6 @@ type File struct {
 	Pages [][]byte `json:"pages"`
 }
 
-// New returns the certificate of claims. pages must prove them under the latest header of chain.
-func New(genesis membership.Genesis, chain certificate.Chain, claims []Claim, pages manifest.PageSource) (File, error) {
-	recorder := manifest.NewRecorder(pages)
-	if err := checkClaims(chain.Latest.Header, claims, recorder); err != nil {
-		return File{}, err
-	}
-	return File{
-		Format: Format, ArchiveID: genesis.ArchiveID(), Files: claims,
-		Genesis: signing.Encode(genesis), Chain: signing.Encode(chain), Pages: recorder.Pages(),
-	}, nil
-}
-
 // Finding is what a valid certificate proves.
 type Finding struct {
 	ArchiveID    signing.Hash `json:"archive_id"`

@@ -15,8 +15,8 @@ import (
 // partClaimCount claims are proven together.
 const partClaimCount = 4096
 
-// Write encodes the result of [New] with only one part of claims in memory, and a hash for each page. It iterates claims twice.
-// fetchPages returns the pages that prove a part. After an error, output has an incomplete document.
+// Write encodes the [File] of claims, which hold under the latest header of chain, with only one part of claims in memory, and a hash for each page.
+// It iterates claims twice. fetchPages returns the pages that prove a part. After an error, output has an incomplete document.
 func Write(output io.Writer, genesis membership.Genesis, chain certificate.Chain, claims iter.Seq2[Claim, error], fetchPages func([]Claim) (manifest.PageSource, error)) error {
 	return textfile.WriteJSON(output, struct {
 		Format    string                `json:"format"`

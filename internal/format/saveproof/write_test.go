@@ -13,6 +13,18 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
+// New returns the certificate of claims in one piece. pages must prove them under the latest header of chain.
+func New(genesis membership.Genesis, chain certificate.Chain, claims []Claim, pages manifest.PageSource) (File, error) {
+	recorder := manifest.NewRecorder(pages)
+	if err := checkClaims(chain.Latest.Header, claims, recorder); err != nil {
+		return File{}, err
+	}
+	return File{
+		Format: Format, ArchiveID: genesis.ArchiveID(), Files: claims,
+		Genesis: signing.Encode(genesis), Chain: signing.Encode(chain), Pages: recorder.Pages(),
+	}, nil
+}
+
 func TestWriteEncodesWhatNewReturns(t *testing.T) {
 	file := buildFile(t)
 	genesis, genesisErr := membership.ParseGenesis(file.Genesis)
