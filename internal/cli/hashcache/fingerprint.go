@@ -13,16 +13,18 @@ const maxWritebackDelay = 10 * time.Minute
 
 var (
 	fingerprintSeed = maphash.MakeSeed()
-	// isLocalByDevice maps a device number to its result of isLocalFileSystem.
-	isLocalByDevice sync.Map
+	// traitsByDevice maps a device number to its deviceTraits.
+	traitsByDevice sync.Map
 )
 
 // Fingerprint digests the metadata that a write or a replacement changes. It is valid only in this process.
 type Fingerprint struct {
 	_      struct{} `cbor:",toarray"`
 	Digest uint64
-	// IsConclusive is set if every later write changes Digest. A write through a memory mapping changes no time if
-	// its page is dirty, so no program may have the file open for writing or, where that is unknown, may have had so recently.
+	// IsSettled is set if the times are old enough, and no program has the file open for writing or, where that is unknown, may have
+	// had so recently. A write through a memory mapping changes no time if its page is dirty.
+	IsSettled bool
+	// IsConclusive is set if every later write changes Digest: the file is settled, and not on a file system in memory.
 	IsConclusive bool
 }
 
@@ -33,23 +35,31 @@ func ReadFingerprint(file *os.File) Fingerprint {
 	if err != nil {
 		return Fingerprint{}
 	}
-	isLocal := isLocalDevice(current.device, file.Name())
+	traits := findDeviceTraits(current.device, file.Name())
 	hasWriter := now.Sub(time.Unix(0, current.changedUnixNano)) < maxWritebackDelay
-	if isLocal {
+	if traits.isLocal {
 		if isOpen, err := isOpenForWriting(file); err == nil {
 			hasWriter = isOpen
 		}
 	}
-	return Fingerprint{Digest: maphash.Comparable(fingerprintSeed, current), IsConclusive: !hasWriter && current.isSettled(now, isLocal)}
+	isSettled := !hasWriter && current.isSettled(now, traits.isLocal)
+	return Fingerprint{Digest: maphash.Comparable(fingerprintSeed, current), IsSettled: isSettled, IsConclusive: isSettled && !traits.isInMemory}
 }
 
-// isLocalDevice calls isLocalFileSystem once for each device. path is a file on it.
-func isLocalDevice(device uint64, path string) bool {
-	isLocal, ok := isLocalByDevice.Load(device)
+// deviceTraits describes a file system.
+type deviceTraits struct {
+	isLocal bool
+	// isInMemory is set for one that never writes a page back, and so need not notice a write through any mapping.
+	isInMemory bool
+}
+
+// findDeviceTraits examines each device once. path is a file on it.
+func findDeviceTraits(device uint64, path string) deviceTraits {
+	traits, ok := traitsByDevice.Load(device)
 	if !ok {
 		absolutePath, err := filepath.Abs(path)
-		isLocal = err == nil && isLocalFileSystem(absolutePath)
-		isLocalByDevice.Store(device, isLocal)
+		traits = deviceTraits{isLocal: err == nil && isLocalFileSystem(absolutePath), isInMemory: isMemoryFileSystem(path)}
+		traitsByDevice.Store(device, traits)
 	}
-	return isLocal.(bool)
+	return traits.(deviceTraits)
 }

@@ -81,15 +81,16 @@ func (c *Cache) Close() {
 }
 
 // Lookup returns the facts of the regular file name, if it is unchanged since they were stored. info is its result of Stat.
-func (c *Cache) Lookup(name string, info fs.FileInfo) (Facts, bool) {
+// On a file system in memory it never reports isProven, and facts then hold only if the bytes have their BLAKE3 hash.
+func (c *Cache) Lookup(name string, info fs.FileInfo) (facts Facts, isProven bool) {
 	if c == nil {
 		return Facts{}, false
 	}
 	current, ok := c.findStamp(name, info)
-	if !ok {
-		return Facts{}, false
+	if ok {
+		facts, ok = c.table.get(c.deriveKey(name, current))
 	}
-	return c.table.get(c.deriveKey(name, current))
+	return facts, ok && !findDeviceTraits(current.device, filepath.Join(c.treePath, name)).isInMemory
 }
 
 // Compute returns the result of read, which reads all of file, the open file name. It stores the result unless the file
@@ -102,7 +103,7 @@ func (c *Cache) Compute(name string, file *os.File, read func() (Facts, error)) 
 	before, beforeErr := readStamp(file)
 	facts, err := read()
 	after, afterErr := readStamp(file)
-	if errors.Join(beforeErr, err, afterErr) == nil && before == after && before.isSettled(startTime, isLocalDevice(before.device, filepath.Join(c.treePath, name))) {
+	if errors.Join(beforeErr, err, afterErr) == nil && before == after && before.isSettled(startTime, findDeviceTraits(before.device, filepath.Join(c.treePath, name)).isLocal) {
 		c.table.put(c.deriveKey(name, before), facts)
 	}
 	return facts, err
@@ -134,7 +135,7 @@ func (c *Cache) findStamp(name string, info fs.FileInfo) (stamp, bool) {
 	if !info.Mode().IsRegular() {
 		return stamp{}, false
 	}
-	if current, ok := convertInfo(info); ok && isLocalDevice(current.device, filepath.Join(c.treePath, name)) {
+	if current, ok := convertInfo(info); ok && findDeviceTraits(current.device, filepath.Join(c.treePath, name)).isLocal {
 		return current, true
 	}
 	file, err := os.Open(filepath.Join(c.treePath, name))

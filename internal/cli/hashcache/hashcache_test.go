@@ -25,6 +25,9 @@ func requireNoError(t testing.TB, err error) {
 // openFixture returns a cache whose clock is an hour ahead, and the path of its tree's one file, "file".
 func openFixture(t *testing.T) (*Cache, string) {
 	treePath := t.TempDir()
+	if isMemoryFileSystem(treePath) {
+		t.Skip("TMPDIR is in memory, where no entry is proof")
+	}
 	cache := Open(t.TempDir(), treePath)
 	t.Cleanup(cache.Close)
 	cache.getTime = func() time.Time { return time.Now().Add(time.Hour) }

@@ -8,3 +8,5 @@ import (
 )
 
 func isOpenForWriting(*os.File) (bool, error) { return false, errors.ErrUnsupported }
+
+func isMemoryFileSystem(string) bool { return false }

@@ -7,43 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"runtime"
-	"sync/atomic"
 	"syscall"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
-
-// hashThreads bounds the goroutines that help with large files, in the whole process.
-var hashThreads = semaphore.NewWeighted(int64(runtime.NumCPU()))
-
-// hashFile returns the BLAKE3 hash of size bytes. The cores take consecutive blocks, so a disk is read nearly in order.
-func hashFile(ctx context.Context, data io.ReaderAt, size int64) (client.Hash, error) {
-	return content.ComputeID(data, size, func(count int, task func(int) error) error {
-		var helpers errgroup.Group
-		var startedCount atomic.Int64
-		runTasks := func() (err error) {
-			for index := int(startedCount.Add(1)) - 1; index < count && err == nil; index = int(startedCount.Add(1)) - 1 {
-				if err = context.Cause(ctx); err == nil {
-					err = task(index)
-				}
-			}
-			return err
-		}
-		for helperCount := 1; helperCount < min(count/2, runtime.GOMAXPROCS(0)) && hashThreads.TryAcquire(1); helperCount++ {
-			helpers.Go(func() error {
-				defer hashThreads.Release(1)
-				return runTasks()
-			})
-		}
-		return errors.Join(runTasks(), helpers.Wait())
-	})
-}
 
 // Comparer compares local files with the manifest. The zero value reads every file, and computes its BLAKE3 hash.
 type Comparer struct {
@@ -59,7 +28,7 @@ func (c Comparer) hasContent(ctx context.Context, data io.ReaderAt, file client.
 		object, err := content.Describe(io.NewSectionReader(data, 0, file.Size))
 		return object.ID == file.BLAKE3 && object.SHA256 == file.SHA256, err
 	}
-	id, err := hashFile(ctx, data, file.Size)
+	id, err := hashcache.HashFile(ctx, data, file.Size)
 	return id == file.BLAKE3, err
 }
 
@@ -105,7 +74,7 @@ func (c Comparer) compareEntry(ctx context.Context, directory *os.Root, name, lo
 	}
 	facts, err := c.Cache.Compute(localPath, local, func() (facts hashcache.Facts, err error) {
 		if info, err = local.Stat(); err == nil { // The size may have changed since the caller's Stat.
-			facts.BLAKE3, err = hashFile(ctx, local, info.Size())
+			facts.BLAKE3, err = hashcache.HashFile(ctx, local, info.Size())
 		}
 		return facts, err
 	})

@@ -36,7 +36,7 @@ func CheckReplaceable(ctx context.Context, archive *client.Client, cache *hashca
 	if err != nil || len(keys) == 0 {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	id, err := hashFile(ctx, local, info.Size())
+	id, err := hashcache.HashFile(ctx, local, info.Size())
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type Object struct {
 	Modified time.Time
 	// Version changes with the bytes. It is "" if the server gives no such value.
 	Version string
+	// Target is the path after redirects, to which Version belongs. It may differ for the same bytes, and may have credentials.
+	Target string
 }
 
 // CheckSame fails with [ErrChanged] unless current is the same version as o.

@@ -104,20 +104,17 @@ func removeURL(err error) error {
 
 // describeResponse gives the object a version only if every later change alters it.
 func describeResponse(location string, answer *http.Response) (response, error) {
-	result := response{Object: Object{Location: location}, body: answer.Body}
+	result := response{Object: Object{Location: location, Target: answer.Request.URL.Path}, body: answer.Body}
 	var err error
 	if result.offset, result.Size, err = parseRange(answer.Header, answer.ContentLength); err != nil {
 		return response{}, errors.Join(err, answer.Body.Close())
 	}
 	tag := answer.Header.Get("ETag")
-	if strings.HasPrefix(tag, "W/") {
-		tag = ""
-	}
 	result.Modified, err = http.ParseTime(answer.Header.Get("Last-Modified"))
 	date, _ := http.ParseTime(answer.Header.Get("Date")) // Without a date, no time is old enough.
-	if err != nil {
+	if err != nil && !strings.HasPrefix(tag, "W/") {     // A weak tag can only show a change.
 		result.Version = tag
-	} else if date.Sub(result.Modified) >= minModifiedAge {
+	} else if err == nil && date.Sub(result.Modified) >= minModifiedAge {
 		result.Version = tag + " " + result.Modified.Format(time.RFC3339)
 	}
 	return result, nil

@@ -10,12 +10,13 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/remote"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
 // importState is what an imported [File] has beyond a local one.
 type importState struct {
-	_                 struct{} `cbor:",toarray"`
-	Location, Version string
+	_                         struct{} `cbor:",toarray"`
+	Location, Version, Target string
 	// CopyOffset is that of the file's bytes in the temporary space, if HasCopy is set.
 	CopyOffset int64
 	HasCopy    bool
@@ -26,7 +27,7 @@ func (f File) getObject() remote.Object {
 }
 
 func newImportedFile(name string, object remote.Object) File {
-	return File{Name: name, Size: object.Size, ModifiedUnix: object.Modified.Unix(), Import: &importState{Location: object.Location, Version: object.Version}}
+	return File{Name: name, Size: object.Size, ModifiedUnix: object.Modified.Unix(), Import: &importState{Location: object.Location, Version: object.Version, Target: object.Target}}
 }
 
 // remoteOrigin reads the objects of a store. One without a version is never cached, and only its bytes show that it is unchanged.
@@ -111,15 +112,16 @@ func checkSameObject(file File, current remote.Object) error {
 func (*remoteOrigin) getConcurrency() int { return remote.Concurrency }
 
 func (o *remoteOrigin) scanFile(ctx context.Context, file *File) error {
-	object := file.getObject()
-	if useCached(file, o.cache.Lookup(object.Location, object.Size, object.Version), o.tree.options) {
+	object, cacheName := file.getObject(), file.Import.Location+"\t"+file.Import.Target
+	if facts := o.cache.Lookup(cacheName, object.Size, object.Version); isUsable(facts, *file, o.tree.options) {
+		useCached(file, facts, o.tree.options)
 		return nil
 	}
 	contents := remote.NewReader(ctx, o.store, file.Name, object)
 	defer func() { _ = contents.Close() }()
 	facts, err := o.scanDownload(ctx, file, contents)
 	if err == nil {
-		o.cache.Store(object.Location, object.Size, object.Version, facts)
+		o.cache.Store(cacheName, object.Size, object.Version, facts)
 	}
 	return err
 }
@@ -167,9 +169,15 @@ func (o *remoteOrigin) checkUnchanged(ctx context.Context) error {
 		if file.Import.Version != "" {
 			return nil
 		}
-		contents := remote.NewReader(ctx, o.store, file.Name, file.getObject())
-		return errors.Join(checkBytes(ctx, file, contents), contents.Close())
+		return checkDownload(ctx, o.store, file)
 	})
+}
+
+// checkDownload compares the bytes of file with its hash.
+func checkDownload(ctx context.Context, store remote.Store, file File) error {
+	contents := remote.NewReader(ctx, store, file.Name, file.getObject())
+	id, err := content.BuildTree(discardedTree{}, contents, file.Size)
+	return errors.Join(checkHash(file, id, err), contents.Close())
 }
 
 func (o *remoteOrigin) close() error {

@@ -33,6 +33,24 @@ func serveText(modified time.Time, text string) http.HandlerFunc {
 	}
 }
 
+func serveWeakTag(text string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("ETag", `W/"`+text+`"`)
+		serveText(oldTime, text)(writer, request)
+	}
+}
+
+// serveRedirected serves text at a path of its own.
+func serveRedirected(text string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/"+text {
+			http.Redirect(writer, request, "/"+text, http.StatusFound)
+			return
+		}
+		serveText(oldTime, text)(writer, request)
+	}
+}
+
 func generateText(size int) string {
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
@@ -134,12 +152,14 @@ func TestObjectThatChangesDuringTheImportIsRefused(t *testing.T) {
 	}{
 		"time":                 {serveText(oldTime, "data"), serveText(oldTime.Add(time.Second), "DATA"), true},
 		"size":                 {serveText(oldTime, "data"), serveText(oldTime, "data2"), true},
+		"weak tag":             {serveWeakTag("data"), serveWeakTag("DATA"), true},
+		"redirect":             {serveRedirected("data"), serveRedirected("DATA"), false},
 		"no version":           {serveText(time.Time{}, "data"), serveText(time.Time{}, "DATA"), false},
 		"time that is not old": {serveText(oldTime.AddDate(500, 0, 0), "data"), serveText(oldTime.AddDate(500, 0, 0), "DATA"), false},
 	} {
 		var handler atomic.Value
 		handler.Store(test.before)
-		tree, err := openURLs(t, "URL/a", Options{}, func(writer http.ResponseWriter, request *http.Request) {
+		tree, err := openURLs(t, "URL/a", Options{CacheDirectory: t.TempDir()}, func(writer http.ResponseWriter, request *http.Request) {
 			handler.Load().(http.HandlerFunc)(writer, request)
 		})
 		requireNoError(t, err)
@@ -151,6 +171,13 @@ func TestObjectThatChangesDuringTheImportIsRefused(t *testing.T) {
 		}
 		checkResult(t, tree, tree.CheckUnchanged(t.Context()), `"a" changed`)
 		requireNoError(t, tree.Close())
+		earlier := getFirstFile(tree)
+		tree, err = OpenURLList(t.Context(), filepath.Join(writeTree(t, map[string]string{"list": earlier.Import.Location}), "list"), tree.options)
+		requireNoError(t, err)
+		_, err = tree.Scan(t.Context())
+		if requireNoError(t, err, tree.Close()); getFirstFile(tree).BLAKE3 == earlier.BLAKE3 {
+			t.Errorf("%s: the next import has the hash from before the change", name)
+		}
 	}
 }
 

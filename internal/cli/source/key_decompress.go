@@ -5,14 +5,13 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"compress/flate"
+	"compress/gzip"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
 	"sync"
-
-	"github.com/klauspost/compress/flate"
-	"github.com/klauspost/compress/gzip"
 )
 
 const (
@@ -46,7 +45,7 @@ func (s *keyScanner) scanCompressed(stream io.Reader, depth int) error {
 			return selectFileError(err)
 		}
 		s.expandedBytes[depth] += decoderCostBytes
-		input := newLookaheadReader(reader)
+		input := &lookaheadReader{source: reader}
 		expanded, err := openDecoder(input)
 		if err == nil {
 			err = s.scanExpanded(expanded, depth)
@@ -110,7 +109,7 @@ func openZipMember(compressed *lookaheadReader) (io.Reader, error) {
 	if _, err := io.CopyN(io.Discard, compressed, measureZipHeaderFields(header)); err != nil {
 		return nil, zip.ErrFormat
 	}
-	return &zipMemberReader{compressed: compressed, expanded: flate.NewReader(compressed.decoderInput), header: header}, nil
+	return &zipMemberReader{compressed: compressed, expanded: flate.NewReader(compressed), header: header}, nil
 }
 
 // zipMemberReader ends with [io.EOF] only if a CRC-32 confirms the member: the bytes after a false header can be a valid deflate stream.
@@ -123,7 +122,6 @@ type zipMemberReader struct {
 
 func (r *zipMemberReader) Read(buffer []byte) (int, error) {
 	count, err := r.expanded.Read(buffer)
-	r.compressed.unreadDecoderInput()
 	r.checksum = crc32.Update(r.checksum, crc32.IEEETable, buffer[:count])
 	if errors.Is(err, io.EOF) && !r.hasMatchingChecksum() {
 		err = zip.ErrChecksum
@@ -178,16 +176,14 @@ func (g *gzipStreams) openNext() error {
 		return io.EOF
 	}
 	g.compressed.commit()
-	err := g.current.Reset(g.compressed.decoderInput)
-	g.compressed.unreadDecoderInput()
+	err := g.current.Reset(g.compressed)
 	g.current.Multistream(false)
 	return err
 }
 
 func (g *gzipStreams) Read(buffer []byte) (count int, _ error) {
 	for count == 0 && g.err == nil && len(buffer) > 0 {
-		count, g.err = g.current.Read(buffer)
-		if g.compressed.unreadDecoderInput(); errors.Is(g.err, io.EOF) {
+		if count, g.err = g.current.Read(buffer); errors.Is(g.err, io.EOF) {
 			g.err = g.openNext()
 		}
 	}

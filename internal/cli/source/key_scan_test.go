@@ -286,7 +286,7 @@ func TestZipMemberEndsCleanlyOnlyWithItsChecksum(t *testing.T) {
 		member[:zipChecksumOffset] + descriptor[:4] + member[zipChecksumOffset+4:]: nil,
 		member: zip.ErrChecksum,
 	} {
-		expanded, err := openZipMember(newLookaheadReader(bufio.NewReaderSize(strings.NewReader(contents), scanBufferBytes)))
+		expanded, err := openZipMember(&lookaheadReader{source: bufio.NewReaderSize(strings.NewReader(contents), scanBufferBytes)})
 		requireNoError(t, err)
 		for range 2 {
 			if _, err := io.ReadAll(expanded); !errors.Is(err, expected) {

@@ -45,11 +45,18 @@ func (o localOrigin) scanFile(ctx context.Context, file *File) error {
 	}
 	defer func() { _ = opened.Close() }()
 	cache := o.cache
-	if file.Fingerprint = hashcache.ReadFingerprint(opened); !file.Fingerprint.IsConclusive {
+	if file.Fingerprint = hashcache.ReadFingerprint(opened); !file.Fingerprint.IsSettled {
 		cache = nil
 	}
-	if facts, _ := cache.Lookup(file.Name, info); useCached(file, facts, o.tree.options) {
-		return nil
+	if facts, isProven := cache.Lookup(file.Name, info); isUsable(facts, *file, o.tree.options) {
+		if !isProven { // This is many times faster than a scan.
+			id, err := hashcache.HashFile(ctx, opened, file.Size)
+			isProven = err == nil && id == facts.BLAKE3
+		}
+		if isProven {
+			useCached(file, facts, o.tree.options)
+			return nil
+		}
 	}
 	_, err = cache.Compute(file.Name, opened, func() (hashcache.Facts, error) { return scanContents(ctx, file, opened, opened, o.tree.options) })
 	return err
@@ -90,7 +97,8 @@ func (o localOrigin) compareFile(ctx context.Context, file File, opened *os.File
 	if err != nil || matches(file.Fingerprint) {
 		return err
 	}
-	if err := checkBytes(ctx, file, io.NewSectionReader(opened, 0, file.Size+1)); err != nil {
+	id, err := hashcache.HashFile(ctx, opened, file.Size)
+	if err = checkHash(file, id, err); err != nil || current == file.Fingerprint {
 		return err
 	}
 	file.Fingerprint = current

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -27,6 +28,28 @@ func TestWriteThroughAMappingIsDetectedAndNeverCached(t *testing.T) {
 		t.Error("CheckUnchanged missed the write")
 	}
 	if tree, _ = scanPath(t, path, options); getFirstFile(tree).BLAKE3 != content.DescribeBytes(mapping).ID {
+		t.Error("the next scan has the hash from before the write")
+	}
+}
+
+func TestFinishedWriteThroughAMappingOfAFileInMemoryIsDetected(t *testing.T) {
+	directory, err := os.MkdirTemp("/dev/shm", "mirrormesh-test-")
+	requireNoError(t, err)
+	defer func() { requireNoError(t, os.RemoveAll(directory)) }()
+	path, options := filepath.Join(directory, "data"), Options{CacheDirectory: t.TempDir()}
+	requireNoError(t, os.WriteFile(path, []byte("data"), 0o600))
+	waitUntilSettled(t, path)
+	tree, _ := scanPath(t, path, options)
+	writable, err := os.OpenFile(path, os.O_RDWR, 0)
+	requireNoError(t, err)
+	mapping, err := unix.Mmap(int(writable.Fd()), 0, len("data"), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	requireNoError(t, err)
+	copy(mapping, bytes.ToUpper(mapping)) // A page that is read first is writable without another fault.
+	requireNoError(t, unix.Munmap(mapping), writable.Close())
+	if err := tree.CheckUnchanged(t.Context()); err == nil {
+		t.Error("CheckUnchanged missed the write")
+	}
+	if tree, _ = scanPath(t, path, options); getFirstFile(tree).SHA256 != content.DescribeBytes([]byte("DATA")).SHA256 {
 		t.Error("the next scan has the hash from before the write")
 	}
 }

@@ -30,14 +30,14 @@ func readFingerprint(t *testing.T, path string) hashcache.Fingerprint {
 	return hashcache.ReadFingerprint(opened)
 }
 
-// waitUntilConclusive skips the test where that takes minutes.
-func waitUntilConclusive(t *testing.T, path string) {
+// waitUntilSettled skips the test where that takes minutes.
+func waitUntilSettled(t *testing.T, path string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports whether a file is open for writing")
 	}
-	for deadline := time.Now().Add(10 * time.Second); !readFingerprint(t, path).IsConclusive; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(10 * time.Second); !readFingerprint(t, path).IsSettled; time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("the fingerprint of %s is not conclusive", path)
+			t.Fatalf("the fingerprint of %s is not settled", path)
 		}
 	}
 }
@@ -100,7 +100,10 @@ func TestFinalCheckDetectsARewriteThatChangesNoTime(t *testing.T) {
 func TestUnchangedFileIsNotReadUnlessRehashed(t *testing.T) {
 	directory, cacheDirectory := writeTree(t, map[string]string{"data": "data"}), t.TempDir()
 	path := filepath.Join(directory, "data")
-	waitUntilConclusive(t, path)
+	waitUntilSettled(t, path)
+	if !readFingerprint(t, path).IsConclusive {
+		t.Skip("TMPDIR is in memory")
+	}
 	// No read can have produced these hashes.
 	cached := hashcache.Facts{BLAKE3: content.ID{1}, SHA256: content.ID{2}}
 	for _, test := range []struct {
@@ -128,7 +131,7 @@ func TestCacheHidesNoKeyAndNoWrongChecksum(t *testing.T) {
 	directory := writeTree(t, map[string]string{"data": "data", "key": testKey, "SUMS": strings.Repeat("0", 64) + "  data\n"})
 	options := Options{CacheDirectory: t.TempDir()}
 	for _, name := range []string{"data", "key"} {
-		waitUntilConclusive(t, filepath.Join(directory, name))
+		waitUntilSettled(t, filepath.Join(directory, name))
 	}
 	for range 2 {
 		if _, keyCount := scanPath(t, directory, options); keyCount != 1 {

@@ -7,8 +7,8 @@ import (
 	"io"
 )
 
-// minRewindBytes is the distance by which a [lookaheadReader] can always return. It exceeds the longest gzip or zip header and a decoder's buffer.
-const minRewindBytes = 164 << 10
+// minRewindBytes is the distance by which a [lookaheadReader] can always return. It exceeds the longest gzip or zip header.
+const minRewindBytes = 160 << 10
 
 // lookaheadReader reads source without discarding the latest bytes, so that they can be read again.
 // The buffer of source is larger than minRewindBytes. Any error of source is reported as [io.EOF].
@@ -17,22 +17,8 @@ type lookaheadReader struct {
 	// window is the start of the buffer of source, and offset the number of its bytes that have been read.
 	window []byte
 	offset int
-	// decoderInput reads r, and is empty between reads of a decoder. A flate decoder has a faster loop for this type.
-	decoderInput *bufio.Reader
 	// err is the first failure to read the file.
 	err error
-}
-
-func newLookaheadReader(source *bufio.Reader) *lookaheadReader {
-	r := &lookaheadReader{source: source}
-	r.decoderInput = bufio.NewReader(r)
-	return r
-}
-
-// unreadDecoderInput follows each call of a decoder, and returns the bytes that it has not used.
-func (r *lookaheadReader) unreadDecoderInput() {
-	r.offset -= r.decoderInput.Buffered()
-	r.decoderInput.Reset(r)
 }
 
 // fillWindow reports whether byteCount unread bytes are available.
@@ -61,6 +47,14 @@ func (r *lookaheadReader) Read(buffer []byte) (int, error) {
 	count := copy(buffer, r.window[r.offset:])
 	r.offset += count
 	return count, nil
+}
+
+func (r *lookaheadReader) ReadByte() (byte, error) {
+	if r.offset == len(r.window) && !r.fillWindow(1) {
+		return 0, io.EOF
+	}
+	r.offset++
+	return r.window[r.offset-1], nil
 }
 
 // commit discards the bytes that have been read from source.

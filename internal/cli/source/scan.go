@@ -85,17 +85,17 @@ func (t *Tree) visitFiles(ctx context.Context, visit func(context.Context, File)
 	return group.Wait()
 }
 
-// useCached gives file the hashes of a cache entry, unless that leaves something to read it for.
-func useCached(file *File, facts hashcache.Facts, options Options) bool {
+// isUsable reports whether a cache entry leaves nothing to read file for.
+func isUsable(facts hashcache.Facts, file File, options Options) bool {
 	isUnproven := func(expected checksum) bool {
 		return expected.Algorithm != "sha256" || !bytes.Equal(expected.Digest, facts.SHA256[:])
 	}
-	if options.Rehashes || facts.KeyScanVersion != keyScanVersion || slices.ContainsFunc(file.Checksums, isUnproven) {
-		return false
-	}
+	return !options.Rehashes && facts.KeyScanVersion == keyScanVersion && !slices.ContainsFunc(file.Checksums, isUnproven)
+}
+
+func useCached(file *File, facts hashcache.Facts, options Options) {
 	file.BLAKE3, file.SHA256 = facts.BLAKE3, facts.SHA256
 	options.reportScanned(0, file.Size)
-	return true
 }
 
 // scanContents reads file from contents, and fills in its hashes and keys. Only a zip, bzip2 or Zstandard
@@ -104,7 +104,10 @@ func scanContents(ctx context.Context, file *File, contents io.Reader, random io
 	scanner := newKeyScanner(random, file.Size)
 	consumers := []consumer{
 		scanner.scanContents,
-		hashWithBLAKE3(&file.BLAKE3, file.Size),
+		func(contents io.Reader) error {
+			file.BLAKE3, _ = content.BuildTree(discardedTree{}, contents, file.Size) // It fails only for too few bytes, which are counted below.
+			return nil
+		},
 		func(contents io.Reader) (err error) {
 			file.SHA256, err = computeSHA256(contents)
 			return err
@@ -168,13 +171,6 @@ func computeSHA256(contents io.Reader) (digest signing.Hash, _ error) {
 	return digest, err
 }
 
-func hashWithBLAKE3(id *content.ID, size int64) consumer {
-	return func(contents io.Reader) error {
-		*id, _ = content.BuildTree(discardedTree{}, contents, size) // It fails only for too few bytes, which the caller counts.
-		return nil
-	}
-}
-
 // discardedTree lets [content.BuildTree] compute only the ID.
 type discardedTree struct{}
 
@@ -192,14 +188,12 @@ func (r reportingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// checkBytes fails unless contents has the bytes of file, which has been scanned.
-func checkBytes(ctx context.Context, file File, contents io.Reader) error {
-	var id content.ID
-	byteCount, err := fanOut(ctx, contents, []consumer{hashWithBLAKE3(&id, file.Size)})
+// checkHash takes the result of hashing file again.
+func checkHash(file File, id content.ID, err error) error {
 	if err != nil {
 		return fmt.Errorf("read %q: %w", file.Name, err)
 	}
-	if byteCount != file.Size || id != file.BLAKE3 {
+	if id != file.BLAKE3 {
 		return newChangedError(file.Name, "its bytes differ from those that were read before")
 	}
 	return nil

@@ -23,7 +23,14 @@ func OpenURLList(ctx context.Context, listPath string, options Options) (*Tree, 
 	defer func() { _ = list.Close() }()
 	web := remote.NewWeb()
 	return openImport("--urls", web, options, func(tree *Tree, origin *remoteOrigin) error {
-		origin.checkVersions = func(ctx context.Context) error { return statURLs(ctx, tree, web, checkSameObject) }
+		origin.checkVersions = func(ctx context.Context) error {
+			return statURLs(ctx, tree, web, func(file File, current remote.Object) error {
+				if err := checkSameObject(file, current); err != nil || current.Target == file.Import.Target {
+					return err
+				}
+				return checkDownload(ctx, web, file)
+			})
+		}
 		if err := scanLines(listPath, textfile.NewReader(list), func(line string) error { return addURL(tree, line) }); err != nil {
 			return err
 		}
