@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
@@ -18,15 +19,45 @@ func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trac
 	if !query.WithHolderMap && !query.WithDirectory {
 		return
 	}
+	var unaudited map[placement.ServerIndex][]uint32
+	if query.WithHolderMap {
+		unaudited = listUnauditedShards(snapshot, snapshot.Members.ResolvePolicy(h.config.Ledger.Genesis().Policy))
+	}
 	for _, status := range snapshot.Servers {
 		mirror := h.describeMirror(snapshot, status)
-		if query.WithHolderMap && status.State == audit.Verified {
-			answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: protocol.EncodeShards(status.Audited.Shards.All())})
+		if shards := unaudited[placement.ServerIndex(status.Index)]; query.WithHolderMap && (status.State == audit.Verified || len(shards) > 0) {
+			answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: protocol.EncodeShards(status.Audited.Shards.With(shards...).All())})
 		}
 		if query.WithDirectory && mirror.URL != "" && status.IsActive() {
 			answer.Directory = append(answer.Directory, mirror)
 		}
 	}
+}
+
+// listUnauditedShards returns the shards with few audited holders, as after a start of the whole mesh, by the assigned servers that
+// are verified or await an audit. Placement selects them, as in [Handler.FindMirrors], so no operator gains reads by its claims.
+func listUnauditedShards(snapshot *audit.Snapshot, policy membership.Policy) map[placement.ServerIndex][]uint32 {
+	holderCounts := make([]int32, policy.ShardCount())
+	for _, status := range snapshot.Servers {
+		for shard := range status.Audited.Shards.All() {
+			holderCounts[shard]++
+		}
+	}
+	shards, table := map[placement.ServerIndex][]uint32{}, placement.New(snapshot.Members, policy.ShardBits)
+	for shard := range uint32(len(holderCounts)) {
+		if int(holderCounts[shard]) >= policy.ReceiptCount {
+			continue
+		}
+		for _, index := range table.RankFirst(shard, policy.HolderCount) {
+			status := snapshot.Servers[index]
+			isRunning := status.State == audit.Verified || status.Cause == audit.CauseAwaitingAudit || status.Cause == audit.CauseNoAuditors
+			mayHold := !status.Full && !status.Draining || status.Claimed.Shards.Contains(shard)
+			if isRunning && mayHold && !status.Audited.Shards.Contains(shard) {
+				shards[index] = append(shards[index], shard)
+			}
+		}
+	}
+	return shards
 }
 
 // DescribeMirror returns what readers are told about a server of snapshot.

@@ -1,0 +1,35 @@
+package api_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+)
+
+func TestHolderMapListsAssignedServersBeforeTheirFirstAudits(t *testing.T) {
+	mesh := apitest.Start(t, 4)
+	causes := []audit.Cause{audit.CausePassing, audit.CauseAwaitingAudit, audit.CauseOffline, audit.CauseLoss}
+	mesh.SetStatuses(func(status *audit.ServerStatus) {
+		status.Cause, status.Audited = causes[status.Index], attestation.Inventory{}
+		if status.Index > 0 {
+			status.State = audit.Unverified
+		}
+	})
+	response := sendRequest(mesh, http.MethodPost, "/v1/query", signing.Encode(protocol.Query{WithHolderMap: true}))
+	answer, err := protocol.ParseAnswer(response.Body.Bytes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	index, err := protocol.NewHolderIndex(answer.HolderMap, attestation.MaxShardCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual := answer.HolderMap; len(index.Holders(0)) != 2 || len(actual) != 2 || !actual[0].Mirror.Verified || actual[1].Mirror.Verified {
+		t.Errorf("holderCount=%d serverCount=%d, expected one verified and one unverified holder of shard 0", len(index.Holders(0)), len(actual))
+	}
+}
