@@ -32,6 +32,8 @@ type serverUsage struct {
 	PeakAnonymousBytes       int64
 	// UnverifiedOffsets lists the polls at which it had no fault, and did not report itself as verified.
 	UnverifiedOffsets []time.Duration
+	// ClaimedFraction is the share of all shards that it claimed at its last poll.
+	ClaimedFraction float64
 	// Counters holds the increase of each counter of its metrics.
 	Counters map[string]float64
 }
@@ -137,6 +139,7 @@ func findInterface(host string) (string, error) {
 
 // pollServer adds the differences between consecutive polls of one process to usage.
 func (r *run) pollServer(ctx context.Context, usage *serverUsage) {
+	shardCount := 1 << r.state.Topology.Policy().ShardBits
 	var previousPID int
 	var previousUsage testnet.Usage
 	var previousMetrics map[string]float64
@@ -154,6 +157,7 @@ func (r *run) pollServer(ctx context.Context, usage *serverUsage) {
 			continue // It is offline.
 		}
 		usage.PeakAnonymousBytes = max(usage.PeakAnonymousBytes, current.AnonymousBytes)
+		usage.ClaimedFraction = metrics["storage_claimed_shards"] / float64(shardCount)
 		if server.PID == previousPID {
 			usage.CPUTime += current.CPUTime - previousUsage.CPUTime
 			for series, value := range metrics {

@@ -86,9 +86,11 @@ func formatSpread(values []float64) string {
 func (r *Report) writeTotals(output io.Writer) {
 	var sentBytes, receivedBytes int64
 	var maxUnverifiedCount int
+	var meanCopyCount float64
 	counters, unverifiedCounts := map[string]float64{}, map[time.Duration]int{}
 	for _, server := range r.listServers() {
 		sentBytes += server.SentBytes
+		meanCopyCount += server.ClaimedFraction
 		for series, value := range server.Counters {
 			counters[series] += value
 		}
@@ -132,7 +134,9 @@ func (r *Report) writeTotals(output io.Writer) {
 		fmt.Fprintln(output, "the servers were not observed, so their bytes are missing above")
 		return
 	}
-	fmt.Fprintf(output, "unverified servers that had no fault: at most %d at once; repairs started: %.0f\n", maxUnverifiedCount, sumSeries(counters, "repair_started_total"))
+	fmt.Fprintf(output, "unverified servers that had no fault: at most %d at once\n", maxUnverifiedCount)
+	fmt.Fprintf(output, "repairs started: %.0f emergency, %.0f routine; %.1f MB fetched; %.2f claimed copies of each shard at the end\n",
+		counters[`repair_started_total{kind="emergency"}`], counters[`repair_started_total{kind="routine"}`], counters["repair_fetched_bytes_total"]/1e6, meanCopyCount)
 	fmt.Fprintln(output, "counters:", formatCounters(counters))
 }
 
@@ -151,14 +155,4 @@ func formatCounters(counters map[string]float64) string {
 		fmt.Fprintf(&text, " %s=%.3g", labelNamePattern.ReplaceAllString(labels, ""), counters[series])
 	}
 	return strings.TrimPrefix(text.String(), "; ")
-}
-
-// sumSeries adds the series of one metric, whatever their labels.
-func sumSeries(counters map[string]float64, name string) (sum float64) {
-	for series, value := range counters {
-		if strings.HasPrefix(series, name) {
-			sum += value
-		}
-	}
-	return sum
 }
