@@ -165,7 +165,7 @@ type PolicySettings struct {
 	HolderCount int `json:"holder_count"`
 	// ReceiptCount is the number of distinct operators that must store a file before it is saved.
 	ReceiptCount int `json:"receipt_count"`
-	// RepairThreshold is the audited holder count at or below which repair starts at once.
+	// RepairThreshold is the audited holder count below which repair starts at once. At that count, it waits out a short outage.
 	RepairThreshold int `json:"repair_threshold"`
 	// RankedHolderCount is the number of best-ranked operators whose claims count for repair.
 	RankedHolderCount int `json:"ranked_holder_count"`

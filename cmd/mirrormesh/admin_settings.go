@@ -90,7 +90,7 @@ func bindPolicyFlags(settings *membership.PolicySettings) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("policy", pflag.ContinueOnError)
 	flags.IntVar(&settings.HolderCount, "holder-count", settings.HolderCount, "the number of operators that hold each file")
 	flags.IntVar(&settings.ReceiptCount, "receipt-count", settings.ReceiptCount, "the number of operators that must store a file before it is saved")
-	flags.IntVar(&settings.RepairThreshold, "repair-threshold", settings.RepairThreshold, "the number of audited holders at which repair starts at once")
+	flags.IntVar(&settings.RepairThreshold, "repair-threshold", settings.RepairThreshold, "the number of audited holders below which repair starts at once")
 	flags.IntVar(&settings.RankedHolderCount, "ranked-holder-count", settings.RankedHolderCount, "the number of best-ranked operators whose copies count")
 	flags.IntVar(&settings.ConcurrentRepairCount, "concurrent-repair-count", settings.ConcurrentRepairCount, "the number of shards that a server repairs at a time")
 	flags.DurationVar(&settings.RoundTimeout, "round-timeout", settings.RoundTimeout, "the timeout of an epoch's first round")

@@ -7,6 +7,7 @@
 package audit
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 	"time"
@@ -167,14 +168,26 @@ func (s *Snapshot) selectClaimants(shard uint32, accept func(*ServerStatus) bool
 		return nil
 	}
 	selected := make([]*ServerStatus, 0, 8)
-	for blockIndex, block := range s.blocks {
-		for mask := block.findClaimants(shard, s.shardBits); mask != 0; mask &= mask - 1 {
-			if status := s.Servers[blockIndex*blockSize+bits.TrailingZeros64(mask)]; accept(status) {
-				selected = append(selected, status)
-			}
+	for index := range ListPossibleClaimants(s, shard) {
+		if status := s.Servers[index]; accept(status) {
+			selected = append(selected, status)
 		}
 	}
 	return selected
+}
+
+// ListPossibleClaimants yields the index of each server that claims shard, in ascending order, and reads no status.
+// Above 14 shard bits it also yields the claimants of adjacent shards. shard must be less than the shard count.
+func ListPossibleClaimants(s *Snapshot, shard uint32) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for blockIndex, block := range s.blocks {
+			for mask := block.findClaimants(shard, s.shardBits); mask != 0; mask &= mask - 1 {
+				if !yield(blockIndex*blockSize + bits.TrailingZeros64(mask)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // CountOperators returns the number of distinct operators among servers. Operators of one network

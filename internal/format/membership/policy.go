@@ -14,7 +14,7 @@ type Policy struct {
 	HolderCount int `cbor:"2,keyasint"`
 	// ReceiptCount is the number of distinct operators whose receipts make an add valid.
 	ReceiptCount int `cbor:"3,keyasint"`
-	// RepairThreshold is the audited holder count at or below which repair starts at once.
+	// RepairThreshold is the audited holder count below which repair starts at once. At that count, it waits out a short outage.
 	RepairThreshold int `cbor:"4,keyasint"`
 	// RankedHolderCount is the number of best-ranked operators whose claims count for repair.
 	RankedHolderCount int `cbor:"5,keyasint"`

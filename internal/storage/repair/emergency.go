@@ -85,8 +85,8 @@ func (p *Planner) checkEmergency(v *view, window shardWindow) (_ Emergency, must
 	case summary.FileCount == 0 || len(holders) > v.threshold:
 		delete(p.emergencies, shard)
 		return Emergency{}, false
-	case state == nil && len(holders) >= p.policy.RepairThreshold && v.hasOverloadedHolder(window):
-		return Emergency{}, false // No promise needs this copy yet, and it would add to the load.
+	case state == nil && len(holders) >= p.policy.RepairThreshold && v.hasTransientOutage(window):
+		return Emergency{}, false // No promise needs this copy yet. See journal/repair-under-churn.md.
 	case state == nil:
 		state = &emergencyState{repairers: map[int]chosenRepairer{}, holderCount: v.target}
 		p.emergencies[shard] = state

@@ -70,6 +70,7 @@ func (s *scenario) hold(ranks ...int) {
 	}
 }
 
+// fail makes the servers at ranks unverified, with no transient cause.
 func (s *scenario) fail(ranks ...int) {
 	for _, rank := range ranks {
 		s.ranked[rank].State, s.ranked[rank].UnverifiedSince, s.ranked[rank].Audited = audit.Unverified, s.now, attestation.Inventory{}

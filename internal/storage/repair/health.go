@@ -52,6 +52,12 @@ func (p *Planner) MeasureHealth(input Input) Health {
 	if !health.IsStarting {
 		usable = v.listUsable()
 	}
+	hasGap := make([]bool, p.policy.ShardCount())
+	for _, server := range v.servers {
+		for shard := range server.Audited.Incomplete.Intersect(server.Audited.Shards).All() {
+			hasGap[shard] = true
+		}
+	}
 	var buffer [32]*audit.ServerStatus
 	for shard := range uint32(p.policy.ShardCount()) {
 		summary := input.Summarize(shard)
@@ -80,7 +86,7 @@ func (p *Planner) MeasureHealth(input Input) Health {
 			counts = append(counts, v.countFileCopies(holders, id, selectAudited))
 		}
 		isAtRisk := completeHolderCount <= v.threshold || slices.ContainsFunc(counts, func(count int) bool { return count <= v.threshold })
-		if isAtRisk {
+		if isAtRisk && hasGap[shard] {
 			if fileCounts := countHoldersByFile(v, window, epoch); int64(len(fileCounts)) == summary.FileCount {
 				counts = fileCounts
 			}

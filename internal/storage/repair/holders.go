@@ -11,8 +11,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
-// overloadPassLifetimes is how long a holder can count as overloaded, in units of Policy.PassLifetime.
-const overloadPassLifetimes = 4
+// transientPassLifetimes is the longest outage that counts as transient, in units of Policy.PassLifetime.
+const transientPassLifetimes = 4
+
+// transientCauses are those of a server that is offline, has just returned, or is overloaded.
+var transientCauses = []audit.Cause{audit.CauseOffline, audit.CauseAwaitingAudit, audit.CauseOpenChallenge, audit.CausePublicRead}
 
 // inventorySelector chooses which inventory of a verified server is counted.
 type inventorySelector func(*audit.ServerStatus) *attestation.Inventory
@@ -43,22 +46,31 @@ func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, 
 	addHolder := func(server *audit.ServerStatus) {
 		inventory := selectInventory(server)
 		switch {
-		case server.State != audit.Verified || !coversShard(inventory, window.shard, epoch):
+		case !coversShard(inventory, window.shard, epoch):
 		case len(v.listMissing(inventory, window.shard)) > 0:
 			incomplete = append(incomplete, server)
 		case set.add(server):
 			holders = append(holders, server)
 		}
 	}
+	// An extended window has several times as many servers as the shard has claimants, so only those are read.
+	var buffer [32]placement.ServerIndex
+	claimants := buffer[:0]
+	for index := range audit.ListPossibleClaimants(v.Snapshot, window.shard) {
+		if v.isVerified[index] {
+			claimants = append(claimants, placement.ServerIndex(index))
+		}
+	}
 	for _, index := range window.servers {
-		addHolder(v.servers[index])
+		if position := slices.Index(claimants, index); position >= 0 {
+			addHolder(v.servers[index])
+			claimants = slices.Delete(claimants, position, position+1)
+		}
 	}
 	if set.count() < v.target {
 		// After the ranking has changed, an operator's copy may be on another of its servers.
-		for _, server := range v.Snapshot.ShardClaimants(window.shard) {
-			if server.State != audit.Verified || slices.Contains(window.servers, placement.ServerIndex(server.Index)) {
-				continue
-			}
+		for _, claimant := range claimants {
+			server := v.servers[claimant]
 			if slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool { return v.servers[index].OperatorIndex == server.OperatorIndex }) {
 				addHolder(server)
 			}
@@ -79,15 +91,13 @@ func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, 
 	return holders, missingIDs
 }
 
-// hasOverloadedHolder reports whether a server of window claims its shard and still attests, but has
-// recently become unverified by late answers alone.
-func (v *view) hasOverloadedHolder(window shardWindow) bool {
+// hasTransientOutage reports whether a server of window claims an own copy of its shard, and has recently become
+// unverified by absent or late answers alone. Most such servers return, and then fetch the files that they have missed.
+func (v *view) hasTransientOutage(window shardWindow) bool {
 	return slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool {
-		server, now := v.servers[index], v.Snapshot.Time
-		isLate := server.Cause == audit.CauseOpenChallenge || server.Cause == audit.CausePublicRead || server.Cause == audit.CauseAwaitingAudit
-		isAttesting := now.Sub(server.AttestedAt) < v.policy.AttestationInterval+v.policy.RepairStartTimeout
-		isRecent := now.Sub(server.UnverifiedSince) < overloadPassLifetimes*v.policy.PassLifetime
-		return isLate && isAttesting && isRecent && v.holdsAll(&server.Claimed, window.shard)
+		server := v.servers[index]
+		return slices.Contains(transientCauses, server.Cause) && server.Claimed.Shards.Contains(window.shard) && hasOwnCopy(server, window.shard) &&
+			server.MeasureUnverified(v.Snapshot.Time, v.policy) < transientPassLifetimes*v.policy.PassLifetime
 	})
 }
 

@@ -110,10 +110,7 @@ func TestOverloadStartsOnlyTheRepairsThatArePromised(t *testing.T) {
 		}
 		return s
 	}
-	s := runOverloaded(5*time.Minute, 0, 1, 2)
-	s.requireRepairers(t)
-	s.advance(40 * time.Second) // They stop attesting.
-	s.requireRepairers(t, 7)
+	runOverloaded(5*time.Minute, 0, 1, 2).requireRepairers(t)
 	runOverloaded(6*time.Minute, 0, 1, 2).requireRepairers(t, 7)
 	runOverloaded(10*time.Second, 0, 1, 2, 3).requireRepairers(t, 7, 8)
 }

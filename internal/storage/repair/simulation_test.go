@@ -37,9 +37,11 @@ type simulation struct {
 	held     []attestation.ShardSet
 	// offlineSince is zero for a running server.
 	offlineSince []time.Time
-	isBusy       []bool
-	snapshots    []*audit.Snapshot // Newest first.
-	copyCount    int
+	// cause is that of every unverified server. The default is not transient.
+	cause     audit.Cause
+	isBusy    []bool
+	snapshots []*audit.Snapshot // Newest first.
+	copyCount int
 }
 
 func newSimulation(operatorCount, serverCount, shardBits int) *simulation {
@@ -66,6 +68,7 @@ func (s *simulation) takeSnapshot() *audit.Snapshot {
 		status := &audit.ServerStatus{Index: index, Key: server.Key, OperatorIndex: server.OperatorIndex, State: audit.Verified, Claimed: inventory, Audited: inventory}
 		if detectedAt := s.offlineSince[index].Add(detectionDelay); !s.offlineSince[index].IsZero() && s.now.After(detectedAt) {
 			status.State, status.UnverifiedSince, status.Audited = audit.Unverified, detectedAt, attestation.Inventory{}
+			status.Cause = s.cause
 		}
 		if s.isBusy[index] {
 			status.Repairs = []attestation.Repair{{}}
@@ -151,6 +154,35 @@ func TestAPartitionCopiesOnlyWhatLiftsShardsAboveTheThreshold(t *testing.T) {
 		t.Logf("absentCount=%d: %d copies, %d necessary", absentCount, s.copyCount, necessaryCount)
 		if s.copyCount < necessaryCount || float64(s.copyCount) > 1.1*float64(necessaryCount) {
 			t.Errorf("copyCount=%d, expected about %d", s.copyCount, necessaryCount)
+		}
+	}
+}
+
+// Another tenth of the servers is offline every 2 minutes.
+func TestShortOutagesCopyOnlyShardsBelowTheThreshold(t *testing.T) {
+	for seed := range uint64(3) {
+		s := newSimulation(40, 80, 10)
+		s.cause, s.random = audit.CauseOffline, rand.New(rand.NewPCG(seed, 3))
+		necessaryCount := 0
+		for range 8 {
+			clear(s.offlineSince)
+			for _, index := range s.random.Perm(80)[:8] {
+				s.offlineSince[index] = s.now
+			}
+			var belowThreshold []uint32
+			for shard := range uint32(s.policy.ShardCount()) {
+				if count := s.countCopies(shard); count < s.policy.RepairThreshold {
+					belowThreshold, necessaryCount = append(belowThreshold, shard), necessaryCount+s.policy.RepairThreshold+1-count
+				}
+			}
+			s.run(2*time.Minute, 5*time.Second, func() {})
+			if slices.ContainsFunc(belowThreshold, func(shard uint32) bool { return s.countCopies(shard) <= s.policy.RepairThreshold }) {
+				t.Errorf("seed=%d: not all of shards=%v were repaired", seed, belowThreshold)
+			}
+		}
+		t.Logf("seed=%d: %d copies, %d necessary", seed, s.copyCount, necessaryCount)
+		if s.copyCount != necessaryCount {
+			t.Errorf("seed=%d: copyCount=%d, expected %d", seed, s.copyCount, necessaryCount)
 		}
 	}
 }

@@ -14,8 +14,10 @@ type view struct {
 	Input
 	policy  *membership.Policy
 	servers []*audit.ServerStatus
-	table   *placement.Table
-	self    *audit.ServerStatus // Nil if the membership lacks this server.
+	// isVerified has the indexes of servers.
+	isVerified []bool
+	table      *placement.Table
+	self       *audit.ServerStatus // Nil if the membership lacks this server.
 	// target is the number of holders of a shard. At threshold or fewer, repair starts at once.
 	target, threshold int
 	// requiredEpoch is the newest epoch whose files are past the receipt grace period.
@@ -27,7 +29,7 @@ type view struct {
 func (p *Planner) newView(input Input) *view {
 	members := input.Snapshot.Members
 	v := &view{
-		Input: input, policy: &p.policy, servers: input.Snapshot.Servers, self: input.Snapshot.Find(p.self),
+		Input: input, policy: &p.policy, servers: input.Snapshot.Servers, isVerified: input.Snapshot.MarkVerified(), self: input.Snapshot.Find(p.self),
 		table: placement.New(members, p.policy.ShardBits), target: p.policy.HolderTarget(members.StoringOperatorCount()),
 	}
 	v.threshold = min(p.policy.RepairThreshold, v.target-1)
@@ -135,6 +137,10 @@ func (v *view) isLost(server *audit.ServerStatus) bool {
 func (v *view) isAssigned(window shardWindow) bool {
 	if v.self.Draining || v.self.Full && !v.self.Claimed.Shards.Contains(window.shard) {
 		return false
+	}
+	// The first entries of a ranking are independent of each other, so their availability does not matter.
+	if slices.Contains(v.table.RankFirst(window.shard, min(v.target, len(window.servers))), placement.ServerIndex(v.self.Index)) {
+		return true
 	}
 	available := holderSet{view: v}
 	for _, index := range window.servers {

@@ -1,0 +1,40 @@
+# Repair under ordinary churn
+
+## Problem
+
+Steady reference runs started 70 to 798 repairs a minute, although every offline server returns after 2 minutes. A model logged each started shard
+in one run of f74b6b6a: 60 servers in namespaces, 12,000 entries, 180 s at 2% of the reference rate, on a shared machine.
+
+| Cause | Shards | MB | Needed |
+|---|---|---|---|
+| A fifth copy of a shard with 4 holders | 57 | 10.7 | No. The promise begins below 4 |
+| The fourth copy of a shard with 3 | 18 | 0.7 | Yes |
+| Its fifth copy, by the second repairer | 17 | 0.7 | As the spare for a repairer that stalls |
+| Routine: a new file on an assigned server that its upload missed | 44 | 0.8 | Yes. It is the file's first replication |
+
+With a tenth offline, 2.3% of the shards have exactly 4 holders and 0.27% fewer, so the first row should be 80% of the emergency copies.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Lower the threshold to 3 | A holder that is gone for good would leave the shard at 4 for 30 minutes. Not built |
+| At exactly 4 holders, wait up to 6 minutes for one that is offline (chosen) | Below. It replaces the narrower rule for overloaded holders |
+| Below 4, start the second repairer only after a timeout | It would halve what is left, but one false report would then delay the first copy, and each further cheat 15 to 45 s more. That weakens the promise. Not built |
+| Count holders by file instead of by shard | No emergency in the run above came from a gap. Not built |
+
+`TestShortOutagesCopyOnlyShardsBelowTheThreshold` runs 80 planners for 16 minutes, with another tenth offline every 2 minutes. Three seeds, 7,168 copies at the start:
+
+| | Copies made | Mean copies at the end |
+|---|---|---|
+| Without the wait | 134, 156, 161 | 7.13, 7.15, 7.16 |
+| With it | 22, 19, 24, all of shards below 4 holders | 7.02 |
+
+The cost: after a permanent loss, a shard stays at 4 holders for up to 6 minutes longer, and `status` shows its files as at risk meanwhile.
+
+## What failed
+
+- The first run used the relay emulator, which stalled and then exited on the loaded machine. It started 23,693 repairs, and shows nothing about churn.
+- The run with the wait met a load average above 1,000 on 32 cores. Up to 15 servers without a fault were unverified, against 7. It started 22 fifth copies
+  of shards with 4 holders, and 271 copies of shards below 4. A run without the wait beside it, with another seed, had 40 unverified servers and started 15,285 repairs.
+  These runs are not comparable, so the gain on real processes is not measured. They show that a starved machine makes servers unverified, and so starts repairs that the promise requires.
