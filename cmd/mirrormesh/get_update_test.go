@@ -48,8 +48,11 @@ func TestUpdateTrustsTheHashCacheUntilTheFileChanges(t *testing.T) {
 			f.checkNoError(err)
 			cache.RecordWritten("file", file, info.ModTime(), hashcache.Facts{BLAKE3: content.DescribeBytes(expected["file"]).ID})
 			cache.Close()
-			f.checkNoError(file.Close())
 			time.Sleep(settleTime)
+			fingerprint := hashcache.ReadFingerprint(file)
+			if f.checkNoError(file.Close()); fingerprint.IsSettled && !fingerprint.IsConclusive {
+				t.Skip("TMPDIR is in memory, where no entry is proof")
+			}
 			f.checkContains(f.run(exitSuccess, append(get, "--json")...), `"downloaded_byte_count": 0`)
 			repair()
 			f.checkTree("copy", expected)

@@ -1,10 +1,13 @@
 package remote
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -14,6 +17,9 @@ import (
 
 // BucketScheme starts the address of a [Bucket].
 const BucketScheme = "s3://"
+
+// maxPageBytes bounds one page of a listing: 1,000 escaped keys of 1,024 bytes, with their metadata.
+const maxPageBytes = 16 << 20
 
 // Bucket reads the objects under one prefix of an S3 bucket. It is safe for concurrent use.
 type Bucket struct {
@@ -32,11 +38,35 @@ func OpenBucket(ctx context.Context, address string, isAnonymous bool) (*Bucket,
 	if err != nil {
 		return nil, fmt.Errorf("AWS configuration: %w", err)
 	}
+	options.Transport = listingChecker{options.Transport}
 	core, err := minio.NewCore(host, options)
 	if err != nil {
 		return nil, fmt.Errorf("S3 endpoint %q: %w", host, err)
 	}
 	return &Bucket{client: *core, name: name, prefix: prefix, locationPrefix: BucketScheme + host + "/" + name + "/", isAnonymous: options.Creds == nil}, nil
+}
+
+// listingChecker fails a request for a page whose answer is another document. The client would take that for the last page.
+type listingChecker struct{ transport http.RoundTripper }
+
+func (c listingChecker) RoundTrip(request *http.Request) (*http.Response, error) {
+	answer, err := c.transport.RoundTrip(request)
+	if err != nil || answer.StatusCode != http.StatusOK || !request.URL.Query().Has("list-type") {
+		return answer, err
+	}
+	body := answer.Body
+	defer time.AfterFunc(stallTimeout, func() { _ = body.Close() }).Stop() // That ends a stalled read.
+	page, err := io.ReadAll(io.LimitReader(body, maxPageBytes))
+	_ = body.Close() // Nothing was written.
+	var listing struct {
+		XMLName     xml.Name `xml:"ListBucketResult"`
+		IsTruncated *bool
+	}
+	if err = cmp.Or(err, xml.Unmarshal(page, &listing)); err != nil || listing.IsTruncated == nil {
+		return nil, fmt.Errorf("the answer to a listing must be a ListBucketResult with IsTruncated, of at most %d bytes: %.200q", maxPageBytes, page)
+	}
+	answer.Body = io.NopCloser(bytes.NewReader(page))
+	return answer, nil
 }
 
 // List calls visit with each object in the directory that the prefix names, and its key relative to that.

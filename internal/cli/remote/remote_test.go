@@ -76,6 +76,39 @@ func TestCancelledListingIsNotComplete(t *testing.T) {
 	}
 }
 
+func TestOtherDocumentDoesNotEndAListing(t *testing.T) {
+	pages := make(chan string, 4)
+	for _, page := range []string{"<Error><Code>InternalError</Code></Error>", "<html></html>", "<ListBucketResult/>", "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a</Key></Contents></ListBucketResult>"} {
+		pages <- page
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, <-pages) }))
+	defer server.Close()
+	setEnvironment(t, "", "AWS_ENDPOINT_URL="+server.URL, "AWS_REGION=test")
+	var objectCount int
+	bucket, err := OpenBucket(t.Context(), "s3://bucket", false)
+	if err == nil {
+		_, err = bucket.List(t.Context(), func(string, Object) error { objectCount++; return nil })
+	}
+	if err != nil || objectCount != 1 {
+		t.Errorf("List = %v with objectCount=%d, expected the object of the fourth attempt", err, objectCount)
+	}
+}
+
+func TestErrorOmitsAMalformedLocation(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Location", "/%zz?secret")
+		writer.WriteHeader(http.StatusFound)
+	}))
+	defer server.Close()
+	answer, err := NewWeb().client.Get(server.URL + "/?secret")
+	if err == nil {
+		err = answer.Body.Close()
+	}
+	if err = removeURL(err); err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("error=%v, expected one without a URL", err)
+	}
+}
+
 func FuzzParseRange(f *testing.F) {
 	f.Add("bytes 1-2/3")
 	f.Fuzz(func(t *testing.T, text string) {

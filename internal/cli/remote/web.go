@@ -97,7 +97,8 @@ func (w *Web) request(ctx context.Context, location, byteRange string) (response
 // removeURL returns the cause of err without the URL, and without an [io.EOF] that a caller could take for the end of the file.
 func removeURL(err error) error {
 	if urlErr, ok := errors.AsType[*url.Error](err); ok {
-		return errors.New(urlErr.Err.Error())
+		cause, _, _ := strings.Cut(urlErr.Err.Error(), ` header "`) // It would quote a malformed Location.
+		return errors.New(cause)
 	}
 	return err
 }

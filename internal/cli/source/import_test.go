@@ -215,7 +215,7 @@ func TestBucketThatChangesDuringTheImportIsRefused(t *testing.T) {
 		if request.Method == http.MethodHead {
 			writer.WriteHeader(http.StatusNotFound)
 		}
-		fmt.Fprintf(writer, "<ListBucketResult>%s</ListBucketResult>", listing.Load())
+		fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>", listing.Load())
 	})
 	for later, expectedError := range map[string]string{
 		first + strings.Replace(first, "p/a", "p/new", 1): "", strings.Replace(first, ">1<", ">2<", 1): `"a" changed`, marker: "0 of the 1 objects",
