@@ -26,6 +26,43 @@ The relayed bytes are verified only at the end of each object, so a lie costs th
 Only four holders receive a large batch during the upload. With all seven, the 50 Mbit/s servers are still fetching at the certificate, and their repair fetches the same bytes beside the job.
 For that reason the publisher also cancels backups that it no longer needs.
 
+## Chain, tree or first holder
+
+Three runs on a quiet 32-core machine. The three meshes ran side by side, so these are slower than one alone. Seconds.
+
+| First source of a holder | Commit | 512 MiB | 2,900 mixed files |
+|---|---|---|---|
+| Its predecessor in a chain | 6e617eb4 | 16.9, 19.1, 19.2 | 20.8, 13.9, 15.7 |
+| The first holder | 7248799d | 13.4, 14.6, 15.8 | 20.1, 14.2, 15.7 |
+| **A tree: the last holder that is as fast, preferably in its region** | 845f1974 | 15.4, 13.3, 12.6 | 18.8, 14.7, 15.7 |
+
+The chain loses because its last, slowest holder often reads across the longest round trip. The tree and the first holder are within each other's range.
+I kept the tree because it spreads the sending: the first holder alone would send three copies beside its readers. That benefit was not measured.
+
+## Where the time goes now
+
+One mesh on that machine, three runs, the data sets in the order chunks, mixed, large, with at most 12 s between them for the remaining copies. Seconds from the start of the command.
+
+| | Hashed and planned | Last push | Last quorum | Last certificate | Exit | Goal |
+|---|---|---|---|---|---|---|
+| 1 GiB | 0.9 to 1.0 | 9.0 | 23.3 to 23.6 | 23.7 to 24.0 | 23.8 to 24.1 | 25 |
+| Mixed | 0.4 | 3.3 to 3.6 | 7.8 to 9.8 | 9.7 to 12.5 | 9.8 to 15.9 | 8 |
+| Chunks | 1.4 | 11.3 to 15.6 | 13.2 to 17.5 | 21.6 to 24.9 | 25.0 to 28.9 | 10 |
+
+- **Chunks gained no time.** The first four batches have their receipts at 6 s. Each batch then waits 2 to 9 s for its certificate, and the other four start only after those. The commit takes 1.5 to 3.4 s, and the wait for freshness 3.4 to 4.1 s.
+  The servers together used 220 to 245 CPU-seconds, including the later copies, which is 7 s of the whole machine. A profile of the servers had no dominant cost: fetching 12%, the ledger 13%, repair 5%.
+  No physical limit forbids 10 s on separate machines. Untried: uploading all batches before the first certificate, and one larger change set.
+- **Mixed** loses 4 to 6 s after its pushes. The holders were still repairing the chunks, which the prediction does not know. Loading every link in proportion to its rate also makes each batch wait for the slowest of 28 servers.
+- **One push** carries 130 MB/s, half of its feeder's link. I did not find the cause.
+- The run of 20 GB beside the reference load was not made.
+
+## Small batches
+
+I first relayed everything above 64 KiB, and then sent batches of up to 2 MiB to all seven from their feeder, so that a paused holder costs no timeout.
+`TestPartitionsLeaveNoExtraHoldersAndBlockNoSave`, which saves 1.3 MB onto nearly full servers, then ended with six audited holders in 5 of 12 runs, against 0 of 8 with direct pushes.
+In the run that I examined, seven servers stored the file, and one did not claim it. My guess is that its shard lacked another file, which a full server does not repair.
+Batches of up to 2 MiB are therefore pushed to all seven, as before. A larger batch onto nearly full servers can probably end with fewer than seven holders in the same way.
+
 ## Long round trips
 
 One connection carries about 3 MiB in a round trip, or 15 MB/s between `eu` and `asia`.
@@ -33,7 +70,7 @@ One connection carries about 3 MiB in a round trip, or 15 MB/s between `eu` and 
 | Option | 256 MiB to the `asia` holder, *local* |
 |---|---|
 | 16 responses that each carry every 16th block of 256 KiB, read in turn with no buffer of our own | Not finished after 10 s |
-| The same with blocks of 64 KiB, the initial receive window | 20 s, and over 24 s |
+| The same with blocks of 64 KiB, the initial receive window (a453c336) | 20 s, and over 24 s |
 | **Pieces of 2 MiB, each drained into memory at once** | 512 MiB ended 1.2 s after the push, in 5.7 s |
 
 I first blamed slow start, and shrank the blocks. `ss -ti` then showed one stripe with an empty receive queue and 15 with full ones.
@@ -58,4 +95,4 @@ With seven direct uploads, three holders could fail at no cost. Now a fault cost
 Two bugs had one cause: a job did not name the holder that later became the feeder, and waited 8 s. Every job now names all other holders.
 
 A lone push cannot tell a slow feeder from a slow uplink. A race against a second holder would send bytes twice. Moving the push costs almost none, because the other holders have the same offset.
-Without it, 100 MiB through a feeder capped at 100 kB/s takes 17 minutes; with it, under a minute of virtual time.
+Without it, 100 MiB through a feeder capped at 100 kB/s would take 17 minutes; with it, it takes under a minute of virtual time.

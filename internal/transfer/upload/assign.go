@@ -170,7 +170,7 @@ func (a assignment) assignStarved(isSelected func(count int) bool) {
 }
 
 // assignRanked uses the best-ranked Policy.RankedHolderCount servers. A small batch goes to all ranks of the holder
-// target. A large one goes to the quorum of those that is predicted to finish first, largest item first,
+// target. A relayed one goes to the quorum of those that is predicted to finish first, largest item first,
 // and to the others as soon as one of that quorum fails or lags.
 func (a assignment) assignRanked() {
 	indexes := make([]int, len(a.Items))
@@ -190,7 +190,7 @@ func (a assignment) assignRanked() {
 			firstIndexes[object] = index
 			a.sortByFinishTime(ranking[:min(holderTarget, len(ranking))], object.Size)
 		}
-		needsEveryRank := a.isSmall || len(a.states[index].offered) > 0
+		needsEveryRank := !a.isRelayed || len(a.states[index].offered) > 0
 		for rank, serverIndex := range ranking {
 			if isNeeded := (rank < holderTarget && needsEveryRank) || !a.hasEnoughCandidates(index); isNeeded && !slices.Contains(a.states[index].offered, serverIndex) {
 				a.assign(index, serverIndex)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
@@ -24,9 +23,9 @@ func newFailedMesh(fault behavior) *fakeMesh {
 	}
 }
 
-func (m *fakeMesh) requireUpload(t *testing.T, expectedRanks []int, expectedSubstitutedCount int) {
+func (m *fakeMesh) requireUpload(t *testing.T, size int, expectedRanks []int, expectedSubstitutedCount int) {
 	t.Helper()
-	ranks, err := m.upload(t.Context(), make([]byte, maxInlineSize+1))
+	ranks, err := m.upload(t.Context(), make([]byte, size))
 	slices.Sort(ranks)
 	if err != nil || !slices.Equal(ranks, expectedRanks) {
 		t.Errorf("upload = ranks %v, %v, expected %v", ranks, err, expectedRanks)
@@ -43,34 +42,34 @@ func TestSubstitutesAreUsedOnlyAfterTheDelay(t *testing.T) {
 		"a minority verified": func(rank int) bool { return rank >= rankedCount && rank < 30 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testBothSizes(t, func(t *testing.T, size int) {
 				mesh := newFailedMesh(offline)
 				mesh.isVerified = isVerified
-				if ranks, err := mesh.upload(t.Context(), make([]byte, maxInlineSize+1)); !errors.Is(err, ErrTooFewReceipts) || mesh.contactCount.Load() != rankedCount {
+				if ranks, err := mesh.upload(t.Context(), make([]byte, size)); !errors.Is(err, ErrTooFewReceipts) || mesh.contactCount.Load() != rankedCount {
 					t.Errorf("first upload = ranks %v, %v with contactCount=%d, expected ErrTooFewReceipts and %d", ranks, err, mesh.contactCount.Load(), rankedCount)
 				}
 				time.Sleep(substitutionDelay)
-				mesh.requireUpload(t, []int{14, 15, 16, 17}, 1)
+				mesh.requireUpload(t, size, []int{14, 15, 16, 17}, 1)
 			})
 		})
 	}
 }
 
 func TestPausedHoldersGetSubstitutesWithinOneAttempt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { newFailedMesh(paused).requireUpload(t, []int{14, 15, 16, 17}, 1) })
+	testBothSizes(t, func(t *testing.T, size int) { newFailedMesh(paused).requireUpload(t, size, []int{14, 15, 16, 17}, 1) })
 }
 
 func TestVerifiedServersExtendTheWindowWithoutDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testBothSizes(t, func(t *testing.T, size int) {
 		mesh := newFailedMesh(offline)
 		mesh.isVerified = func(rank int) bool { return rank >= rankedCount && rank != 15 }
-		mesh.requireUpload(t, []int{14, 16, 17, 18}, 0)
+		mesh.requireUpload(t, size, []int{14, 16, 17, 18}, 0)
 	})
 }
 
 func TestReplicateStaysInTheWindowAndDoesNotWaitForPausedHolders(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		mesh, source, startTime := newFailedMesh(paused), make([]byte, maxInlineSize+1), time.Now()
+	testBothSizes(t, func(t *testing.T, size int) {
+		mesh, source, startTime := newFailedMesh(paused), make([]byte, size), time.Now()
 		mesh.substitution.Delay = 0
 		err := mesh.newBatch(source).Replicate(t.Context())
 		if elapsed := time.Since(startTime); !errors.Is(err, ErrTooFewReceipts) || mesh.contactCount.Load() != rankedCount || elapsed >= failureTimeout {
@@ -84,9 +83,9 @@ func TestReplicateStaysInTheWindowAndDoesNotWaitForPausedHolders(t *testing.T) {
 }
 
 func TestWindowExtendsPastDrainingServersWithoutDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testBothSizes(t, func(t *testing.T, size int) {
 		mesh := newFailedMesh(draining)
 		mesh.isVerified = func(int) bool { return true }
-		mesh.requireUpload(t, []int{14, 15, 16, 17}, 0)
+		mesh.requireUpload(t, size, []int{14, 15, 16, 17}, 0)
 	})
 }

@@ -185,11 +185,11 @@ func TestPublisherSendsEachByteOnceUnlessHoldersWithholdIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				mesh := newMeshOf(test.operatorCount, test.behaviors)
-				batch := mesh.newBatch(make([]byte, maxInlineSize+1))
+				batch := mesh.newBatch(make([]byte, relayedSize))
 				getRelays(batch).isWithholding = func(server uint32) bool { return mesh.findRank(server) < test.withholdingCount }
 				startTime := time.Now()
 				err := batch.Run(t.Context(), acceptReceipts)
-				if actual := getRelays(batch).pushedBytes.Load() / maxInlineSize; err != nil || actual != test.expectedCopyCount || time.Since(startTime) > time.Minute {
+				if actual := getRelays(batch).pushedBytes.Load() / relayedSize; err != nil || actual != test.expectedCopyCount || time.Since(startTime) > time.Minute {
 					t.Errorf("Run = %v after copyCount=%d and %v, expected %d copies within a minute", err, actual, time.Since(startTime), test.expectedCopyCount)
 				}
 			})
@@ -199,7 +199,7 @@ func TestPublisherSendsEachByteOnceUnlessHoldersWithholdIt(t *testing.T) {
 
 func TestHolderThatOnlyClaimsProgressCannotHangAnUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		batch, claimedBytes := newMeshOf(2, nil).newBatch(make([]byte, maxInlineSize+1)), int64(0)
+		batch, claimedBytes := newMeshOf(2, nil).newBatch(make([]byte, relayedSize)), int64(0)
 		honest := getRelays(batch)
 		batch.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
 			if request.URL.Host == "0" {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
@@ -18,9 +17,9 @@ func TestUploadNeedsNoNonVotingOperator(t *testing.T) {
 		behavior             behavior
 		expectedReceiptCount int
 	}{{nonVoting, honest, 3}, {nonVoting, readsSlowly, 3}, {nonVoting, offline, 2}, {nonVoting, paused, 2}, {0, offline, 0}} {
-		synctest.Test(t, func(t *testing.T) {
+		testBothSizes(t, func(t *testing.T, size int) {
 			mesh := &fakeMesh{largeArchive: &small, behaviors: make([]behavior, 3)}
-			mesh.newBatch(nil)
+			mesh.newBatch(make([]byte, size))
 			for rank, serverIndex := range mesh.ranking {
 				if int(serverIndex) == test.serverIndex {
 					mesh.behaviors[rank] = test.behavior
@@ -39,9 +38,9 @@ func TestUploadToASoleVoterNeedsASecondCopy(t *testing.T) {
 		founding.Operators[1].NonVoting, founding.Operators[2].NonVoting = true, true
 	})
 	for onlineCount := 1; onlineCount <= 2; onlineCount++ {
-		synctest.Test(t, func(t *testing.T) {
+		testBothSizes(t, func(t *testing.T, size int) {
 			mesh := &fakeMesh{largeArchive: &small, behaviors: make([]behavior, 3)}
-			mesh.newBatch(nil)
+			mesh.newBatch(make([]byte, size))
 			for rank, serverIndex := range mesh.ranking {
 				if int(serverIndex) >= onlineCount {
 					mesh.behaviors[rank] = offline

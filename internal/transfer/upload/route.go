@@ -13,12 +13,10 @@ import (
 )
 
 const (
-	// A batch is relayed if it exceeds minRelayedBytes plus offerBytesPerItem for each item. A smaller
-	// one goes to each holder with its offer, which saves round trips and costs about as much as the offers.
-	minRelayedBytes   = 64 << 10
+	// A batch is relayed if it exceeds minRelayedBytes plus offerBytesPerItem for each item. Round trips
+	// and timeouts decide the time of a smaller one, so it is pushed to every ranked holder at once.
+	minRelayedBytes   = 2 << 20
 	offerBytesPerItem = 256
-	// Up to maxSmallBytes, round trips decide the time of a batch, and not links. It goes to every ranked holder at once, in one hop from its feeder.
-	maxSmallBytes = 2 << 20
 	// assumedLinkMbit stands in for a link rate that is not certified.
 	assumedLinkMbit = 100
 	// A transfer is predicted to spend setupRoundTripCount round trips on its requests and on slow start.
@@ -27,12 +25,12 @@ const (
 	connectionWindowBytes = 3 << 20
 )
 
-// measureSavedBytes returns what the publisher saves for each relayed copy.
-func (b Batch) measureSavedBytes() (savedBytes int64) {
+func (b Batch) isWorthRelaying() bool {
+	savedBytes := int64(0)
 	for _, item := range b.Items {
 		savedBytes += item.Object.Size - offerBytesPerItem
 	}
-	return savedBytes
+	return savedBytes > minRelayedBytes
 }
 
 // router decides which holders are the first to receive an item, and from where. It has one round of an [assignment].
@@ -153,7 +151,7 @@ func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex
 		var sources []uint32
 		candidates := slices.Concat(origins, holders)
 		upstream := origins
-		if len(r.states[index].signerServers) == 0 && !r.isSmall {
+		if len(r.states[index].signerServers) == 0 {
 			upstream = candidates[:len(origins)+position]
 		}
 		if len(upstream) > 0 {

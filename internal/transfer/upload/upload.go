@@ -120,15 +120,15 @@ type event struct {
 
 type collector struct {
 	Batch
-	table              *placement.Table
-	rule               changeset.ReceiptRule
-	states             []itemState
-	receipts           []changeset.AttachedReceipt
-	running            map[*transfer]bool
-	failures           map[signing.PublicKey]error
-	stalledServers     []placement.ServerIndex
-	isRelayed, isSmall bool
-	startTime          time.Time
+	table          *placement.Table
+	rule           changeset.ReceiptRule
+	states         []itemState
+	receipts       []changeset.AttachedReceipt
+	running        map[*transfer]bool
+	failures       map[signing.PublicKey]error
+	stalledServers []placement.ServerIndex
+	isRelayed      bool
+	startTime      time.Time
 	// starved holds the transfers that have ended with errStarved since the last assignment.
 	starved          []*transfer
 	starvationCounts map[placement.ServerIndex]int
@@ -154,7 +154,7 @@ func (b Batch) newCollector() *collector {
 	return &collector{
 		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
 		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
-		isRelayed: b.measureSavedBytes() > minRelayedBytes, isSmall: b.measureSavedBytes() <= maxSmallBytes,
+		isRelayed: b.isWorthRelaying(),
 		startTime: time.Now(), starvationCounts: map[placement.ServerIndex]int{},
 		running: map[*transfer]bool{}, events: make(chan event), slots: make(chan struct{}, maxTransferCount),
 	}
@@ -178,7 +178,7 @@ func (b Batch) Restore(ctx context.Context) error {
 	return b.Run(ctx, func([]changeset.AttachedReceipt) error { return nil })
 }
 
-// Run calls certify as soon as each object has enough receipts, and returns its error. The other ranked holders of a large
+// Run calls certify as soon as each object has enough receipts, and returns its error. The other ranked holders of a relayed
 // batch fetch it once it is certified. Those of a small one get as much time again as the quorum took, unless they are stalled or silent.
 func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt) error) error {
 	c := b.newCollector()
@@ -200,7 +200,7 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 			return err
 		}
 	}
-	if !c.isSmall {
+	if c.isRelayed {
 		cancel()
 		return certify(c.selectReceipts())
 	}

@@ -46,6 +46,9 @@ const (
 	temporarilyFull
 )
 
+// pushedSize and relayedSize are those of an object that takes two requests.
+const pushedSize, relayedSize = maxInlineSize + 1, minRelayedBytes + offerBytesPerItem + 1
+
 var archive = membershiptest.New(12, 12)
 
 // fakeMesh plays the holders of one object. A mirror's host name is its rank.
@@ -132,7 +135,7 @@ func (m *fakeMesh) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func (m *fakeMesh) newBatch(source []byte) Batch {
 	archive := cmp.Or(m.largeArchive, &archive)
-	m.data = make([]byte, maxInlineSize+1)
+	m.data = make([]byte, max(pushedSize, len(source)))
 	object, genesis := content.DescribeBytes(m.data), archive.Genesis
 	genesis.Members = cmp.Or(m.members, genesis.Members)
 	m.ranking = placement.New(genesis.Members, genesis.Policy.ShardBits).RankAll(content.Shard(object.ID, genesis.Policy.ShardBits))
@@ -177,18 +180,24 @@ func (m *fakeMesh) upload(ctx context.Context, source []byte) (ranks []int, err 
 func TestOnlyCheckedReceiptsCountAndBackupsAreMinimal(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		behaviors            []behavior
+		size                 int
 		expectedContactCount int32
 	}{
-		"all honest":   {nil, 7},
-		"all slow":     {slices.Repeat([]behavior{slow}, 12), 7},
-		"three paused": {[]behavior{paused, paused, paused}, 7},
-		"all paused":   {slices.Repeat([]behavior{paused}, 7), 11},
-		"five faulty":  {[]behavior{offline, paused, wrongSignature, storesNothing, storesNothing}, 9},
+		"all honest":            {nil, pushedSize, 7},
+		"all slow":              {slices.Repeat([]behavior{slow}, 12), pushedSize, 7},
+		"three paused":          {[]behavior{paused, paused, paused}, pushedSize, 7},
+		"all paused":            {slices.Repeat([]behavior{paused}, 7), pushedSize, 11},
+		"five faulty":           {[]behavior{offline, paused, wrongSignature, storesNothing, storesNothing}, pushedSize, 9},
+		"relayed, all honest":   {nil, relayedSize, 4},
+		"relayed, all slow":     {slices.Repeat([]behavior{slow}, 12), relayedSize, 4},
+		"relayed, three paused": {[]behavior{paused, paused, paused}, relayedSize, 7},
+		"relayed, all paused":   {slices.Repeat([]behavior{paused}, 7), relayedSize, 11},
+		"relayed, five faulty":  {[]behavior{offline, paused, wrongSignature, storesNothing, storesNothing}, relayedSize, 9},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				mesh := &fakeMesh{behaviors: testCase.behaviors}
-				ranks, err := mesh.upload(t.Context(), make([]byte, maxInlineSize+1))
+				ranks, err := mesh.upload(t.Context(), make([]byte, testCase.size))
 				isFaulty := func(rank int) bool { return mesh.getBehavior(rank) != honest && mesh.getBehavior(rank) != slow }
 				if err != nil || len(ranks) < 4 || slices.ContainsFunc(ranks, isFaulty) {
 					t.Errorf("upload = ranks %v, %v, expected 4 that stored the object", ranks, err)
@@ -232,4 +241,11 @@ func TestFailuresNameTheCause(t *testing.T) {
 			t.Errorf("upload of a truncated file = %v", err)
 		}
 	})
+}
+
+// testBothSizes runs test in virtual time, for a batch that is pushed and for one that is relayed.
+func testBothSizes(t *testing.T, test func(t *testing.T, size int)) {
+	for _, size := range []int{pushedSize, relayedSize} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, size) }) })
+	}
 }
