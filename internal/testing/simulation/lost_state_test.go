@@ -185,8 +185,9 @@ func TestRestartEndsAfterTwoRoundTripsUnderJitter(t *testing.T) {
 	}
 	s.runFor(4*maxDelay + roundTimeout)
 	if index := slices.IndexFunc(s.processes, func(p *process) bool { return p.machine.Status().RestartEpoch == 0 }); index >= 0 {
-		t.Errorf("server %d has not finished Restart", s.processes[index].serverIndex)
+		s.fail(Liveness, "server %d has not finished Restart", s.processes[index].serverIndex)
 	}
+	s.failOnViolation()
 }
 
 func TestSlowCheckIsCertifiedInItsFirstRound(t *testing.T) {

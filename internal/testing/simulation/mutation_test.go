@@ -32,7 +32,7 @@ var mutations = []mutation{
 	{"abstention one round short", "consensus/epoch/restart.go", "m.round.number <= m.restart.round+1", "m.round.number <= m.restart.round", "TestRestartAbstainsBeyondTheHighestPosition", NoDoubleSignature},
 	{"no abstention in the next epoch", "consensus/epoch/restart.go", "m.epoch == m.restart.epoch+1 && m.round.number == 0", "false", "TestRestartAbstainsBeyondTheHighestPosition", NoDoubleSignature},
 	{"single restart query", "consensus/epoch/restart.go", "return r.heardSequence < sequence && sequence <= r.answeredSequence", "return r.incarnation != nil", "TestRestartAsksTwice", NoDoubleSignature},
-	{"late answers discarded", "consensus/epoch/restart.go", "sequence > s.baseSequence && sequence <= s.sequence", "sequence == s.sequence", "TestSlowSchedulesAreSafeAndLive", Liveness},
+	{"late answers discarded", "consensus/epoch/restart.go", "sequence > s.baseSequence && sequence <= s.sequence", "sequence == s.sequence", "TestRestartEndsAfterTwoRoundTripsUnderJitter", Liveness},
 	{"anchor omits the lock", "consensus/epoch/machine.go", "m.hasLostLock = m.anchor.namesLostLock(m.epoch, m.lock)", "", lostStateTest, Agreement},
 	{"no intact voter needed", "consensus/epoch/restart.go", "isSpanning(index) && s.responders[index].isIntact", "isSpanning(index)", lostStateTest, Agreement},
 	{"intact after a voter change", "consensus/epoch/restart.go", "if !isObsolete && m.anchor.IsIncomplete {", "if m.anchor.IsIncomplete {", "TestVotersRestoredAcrossAVoterChangeStayIncomplete", Agreement},
