@@ -32,6 +32,13 @@ With a tenth offline, 2.3% of the shards have exactly 4 holders and 0.27% fewer,
 
 The cost: after a permanent loss, a shard stays at 4 holders for up to 6 minutes longer, and `status` shows its files as at risk meanwhile.
 
+## A resumed server
+
+A later run with the wait and another seed had no unverified server without a fault. It started 6 fifth copies of shards with 4 holders, and 93 copies of shards with 3.
+One server then started 224 more, for shards with 1 or 2 holders in its own view, in the second in which the run ended its faults. I had not expected this cause, and infer from that timing that it had just resumed:
+its passes had expired, and it planned while gossip renewed them. A server whose polls were more than one pass lifetime apart now waits for verdicts, as after a start.
+Nobody relies on it then, since it was unverified itself. A test reproduces the cause; no reference run followed.
+
 ## What failed
 
 - The first run used the relay emulator, which stalled and then exited on the loaded machine. It started 23,693 repairs, and shows nothing about churn.

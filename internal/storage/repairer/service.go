@@ -207,6 +207,7 @@ func (s *Service) Run(ctx context.Context) error {
 // pollState is what one poll leaves for the next.
 type pollState struct {
 	assigned         *attestation.ShardSet
+	polledAt         time.Time
 	surplusCheckedAt time.Time
 	surplusRevision  uint64
 }
@@ -218,6 +219,11 @@ func (s *Service) poll(state *pollState) {
 	}
 	s.config.Holdings.SetReceiptNeeded(s.config.Holdings.IsDraining() && s.isReceiptNeeded(input.Snapshot))
 	s.plannerMutex.Lock()
+	if !state.polledAt.IsZero() && input.Now.Sub(state.polledAt) > s.config.Policy.PassLifetime {
+		// Every pass that the server knew has expired during its pause, so it waits for verdicts as after a start.
+		s.planner = repair.NewPlanner(s.config.Policy, s.config.Server, input.Now)
+	}
+	state.polledAt = input.Now
 	plan := s.planner.Plan(input)
 	s.planRevision = plan.Revision
 	s.plannerMutex.Unlock()
