@@ -33,5 +33,14 @@ The changes were not measured one by one.
 
 ## What is left
 
-An idle server wakes about 12 times a second, and about half of that comes from eight periodic timers with independent phases. One phase for the whole process should save
+The idle work did not fall. With 136 servers and 68 voters, alternately, at load averages of 420 to 730, and with all other changes up to that day:
+
+| | e4dcea33 | After |
+|---|---|---|
+| Idle cores | 1.52, 1.48, 1.69 | 1.76, 2.24, 1.89 |
+| CPU µs for each read | 1,777, 1,839, 1,841 | 1,575, 2,183, 1,885 |
+| Samples of 20 servers in 30 s, both meshes at once, one run | 6,717 | 7,004 |
+| Of those, the scheduler; the repairer | 1,679; 652 | 1,897; 715 |
+
+The increase was not traced. An idle server wakes about 12 times a second, and about half of that comes from eight periodic timers with independent phases. One phase for the whole process should save
 about a tenth of the idle work. It was not built. The rest is signatures and messages that the promises need, none above 7%.
