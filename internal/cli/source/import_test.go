@@ -67,7 +67,7 @@ func readImported(t *testing.T, tree *Tree) (string, error) {
 
 func TestURLList(t *testing.T) {
 	for list, expectedError := range map[string]string{
-		"\ufeff# note\r\n URL/d/a%20b?x=1 \r\n\r\nURL/?id=2\t./c\t\r\nURL/d/a%20b?x=1\nURL/.git/HEAD\nURL/x.tmp": "",
+		"\ufeff# note\r\n URL/d/a%20b?x=1 \r\n\r\nURL/?id=2\t./c\t\r\nURL/d/a%20b?x=1\n\"URL/?id=2\"\t\"c\"\nURL/.git/HEAD\nURL/x.tmp": "",
 		"URL/a\nURL/a?b": "line 2: an earlier line", "URL/d/": "names no file", "URL/a b": "a space in a URL", "file:///a": "starts with http",
 		"URL/a\t../b": `".." segment`, "URL/a//b": `".." segment`, "URL/a\tb\tc": "two columns", "URL/absent?secret": `"absent": the server answered status=404`,
 	} {

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"net/url"
@@ -79,15 +80,18 @@ func addURL(tree *Tree, line string) error {
 
 // parseURLLine never quotes the URL, which may have credentials.
 func parseURLLine(line string) (location, name string, _ error) {
-	location, name, _ = strings.Cut(line, "\t")
-	location, name = strings.TrimSpace(location), strings.TrimSpace(name)
+	reader := csv.NewReader(strings.NewReader(line)) // A spreadsheet quotes some fields.
+	reader.Comma, reader.LazyQuotes = '\t', true
+	fields, _ := reader.Read() // Only an empty line fails.
+	fields = append(fields, "", "")
+	location, name = strings.TrimSpace(fields[0]), strings.TrimSpace(fields[1])
 	parsed, err := url.Parse(location)
 	switch {
 	case err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "":
 		return "", "", errors.New("expected a URL that starts with http:// or https://, in which % is written %25")
 	case strings.Contains(location, " "):
 		return "", "", errors.New("a space in a URL is written %20, and a name follows a tab")
-	case strings.Contains(name, "\t"):
+	case strings.Join(fields[2:], "") != "":
 		return "", "", errors.New("expected at most two columns, a URL and a name")
 	case name == "" && (parsed.Path == "" || strings.HasSuffix(parsed.Path, "/")):
 		return "", "", errors.New("the URL names no file; put a tab and a name after it")
