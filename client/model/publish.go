@@ -68,6 +68,7 @@ type SourceFile struct {
 	BLAKE3 identity.Hash
 	// Open returns the contents. It is called several times, concurrently, and again after the upload.
 	// An error ends the publication, so Open can report a source that has changed.
+	// If the result has a method Prefetch(), an upload opens up to 32 small files early and calls it, which must not block.
 	Open func() (io.ReadCloser, error)
 }
 

@@ -11,7 +11,10 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
@@ -102,18 +105,56 @@ func waitToRetry(ctx context.Context, failureCount int, cause error) error {
 type Reader struct {
 	*io.SectionReader
 	stream *stream
+	cancel context.CancelFunc
+	// prefetching is the goroutine of Prefetch.
+	prefetching sync.WaitGroup
 }
 
 // NewReader returns a reader of object. Its errors have name.
-func NewReader(ctx context.Context, store Store, name string, object Object) Reader {
+func NewReader(ctx context.Context, store Store, name string, object Object) *Reader {
+	ctx, cancel := context.WithCancel(ctx)
 	source := &stream{ctx: ctx, store: store, name: name, object: object}
-	return Reader{SectionReader: io.NewSectionReader(source, 0, object.Size), stream: source}
+	return &Reader{SectionReader: io.NewSectionReader(source, 0, object.Size), stream: source, cancel: cancel}
+}
+
+// prefetchSlots bounds the requests of [Reader.Prefetch] in the process.
+var prefetchSlots = semaphore.NewWeighted(2 * Concurrency)
+
+// Prefetch starts to download the whole object into memory. It precedes any other call.
+func (r *Reader) Prefetch() {
+	buffer := &prefetchBuffer{done: make(chan struct{})}
+	r.SectionReader = io.NewSectionReader(buffer, 0, r.stream.object.Size)
+	r.prefetching.Go(func() {
+		defer close(buffer.done)
+		if buffer.err = prefetchSlots.Acquire(r.stream.ctx, 1); buffer.err == nil {
+			defer prefetchSlots.Release(1)
+			buffer.data = make([]byte, r.stream.object.Size)
+			_, buffer.err = r.stream.ReadAt(buffer.data, 0)
+		}
+	})
 }
 
 // Close ends the open response.
-func (r Reader) Close() error {
+func (r *Reader) Close() error {
+	r.cancel()
+	r.prefetching.Wait()
 	r.stream.disconnect()
 	return nil
+}
+
+// prefetchBuffer has data or err once done is closed.
+type prefetchBuffer struct {
+	done chan struct{}
+	data []byte
+	err  error
+}
+
+// ReadAt reads a range inside the object.
+func (b *prefetchBuffer) ReadAt(buffer []byte, offset int64) (int, error) {
+	if <-b.done; b.err != nil {
+		return 0, b.err
+	}
+	return copy(buffer, b.data[offset:]), nil
 }
 
 // stream keeps one response open, for reads at ascending offsets.

@@ -14,6 +14,7 @@ import (
 	"testing/fstest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/remote"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -61,6 +62,9 @@ func readImported(t *testing.T, tree *Tree) (string, error) {
 	reader, err := tree.OpenUnchanged(t.Context(), getFirstFile(tree))
 	requireNoError(t, err)
 	defer func() { requireNoError(t, reader.Close()) }()
+	if remoteReader, ok := reader.(*remote.Reader); ok && tree.options.TemporaryBytes == 0 {
+		remoteReader.Prefetch()
+	}
 	data, err := io.ReadAll(reader)
 	return string(data), err
 }

@@ -11,7 +11,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
-// bodyReader streams an upload's header and then its objects, with one file open at a time.
+// At most maxPrefetchCount files of a request, with maxPrefetchBytes, are open ahead of the current one.
+const maxPrefetchCount, maxPrefetchBytes = 32, 2 << 20
+
+// prefetcher is an opened source whose first read would wait for a round trip.
+type prefetcher interface{ Prefetch() }
+
+// bodyReader streams an upload's header and then its objects, with one file open at a time, unless they are prefetchers.
 // net/http may call Close during a Read.
 type bodyReader struct {
 	ctx       context.Context
@@ -21,10 +27,12 @@ type bodyReader struct {
 	positions []uint32
 	offsets   map[uint32]int64
 
-	mutex         sync.Mutex
-	isClosed      bool
-	item          Item
-	file          io.ReadCloser
+	mutex    sync.Mutex
+	isClosed bool
+	item     Item
+	file     io.ReadCloser
+	// nextFiles are those of the first positions.
+	nextFiles     []io.ReadCloser
 	remainingSize int64
 	writtenBytes  int64
 }
@@ -66,22 +74,49 @@ func (r *bodyReader) openNextItem() error {
 	position := r.positions[0]
 	r.positions = r.positions[1:]
 	r.item = r.transfer.batch.Items[r.transfer.itemIndexes[position]]
-	file, err := r.item.Open()
-	if err != nil {
+	var err error
+	if len(r.nextFiles) > 0 {
+		r.file, r.nextFiles = r.nextFiles[0], r.nextFiles[1:]
+	} else if r.file, err = r.item.Open(); err != nil {
+		r.file = nil
 		return err
 	}
+	if _, ok := r.file.(prefetcher); ok {
+		r.nextFiles = prefetchItems(r.transfer, r.positions, r.nextFiles)
+	}
 	offset := r.offsets[position]
-	r.file, r.remainingSize = file, r.item.Object.Size-offset
-	if offset == 0 {
+	if r.remainingSize = r.item.Object.Size - offset; offset == 0 {
 		return nil
 	}
-	if seeker, ok := file.(io.Seeker); ok {
+	if seeker, ok := r.file.(io.Seeker); ok {
 		if _, err := seeker.Seek(offset, io.SeekCurrent); err == nil { // A pipe has a Seek method that fails.
 			return nil
 		}
 	}
-	_, err = io.CopyN(io.Discard, file, offset)
+	_, err = io.CopyN(io.Discard, r.file, offset)
 	return err
+}
+
+// prefetchItems extends opened, the files of the first positions, up to the limits.
+func prefetchItems(t *transfer, positions []uint32, opened []io.ReadCloser) []io.ReadCloser {
+	var byteCount int64
+	for index, position := range positions[:min(len(positions), maxPrefetchCount)] {
+		item := t.batch.Items[t.itemIndexes[position]]
+		if byteCount += item.Object.Size; byteCount > maxPrefetchBytes {
+			break
+		} else if index < len(opened) {
+			continue
+		}
+		file, err := item.Open()
+		if err != nil { // It is opened again in its turn.
+			break
+		}
+		if source, ok := file.(prefetcher); ok {
+			source.Prefetch()
+		}
+		opened = append(opened, file)
+	}
+	return opened
 }
 
 func (r *bodyReader) readItem(buffer []byte) (int, error) {
@@ -108,6 +143,10 @@ func (r *bodyReader) Close() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed = true
+	for _, file := range r.nextFiles {
+		_ = file.Close() // Nothing was read from it.
+	}
+	r.nextFiles = nil
 	if file := r.file; file != nil {
 		r.file = nil
 		return file.Close()
