@@ -192,7 +192,7 @@ func (c *Client) ReadRanges(ctx context.Context, requests iter.Seq[lookup.RangeR
 			}
 		}
 	}
-	// Only ctx can make it fail. A client that waits for a range must get its own 503 in an outage.
+	// An outage makes it fail early, since a client that waits for a range must get its own 503.
 	_ = c.client.ReadFiles(ctx, converted, client.ReadFilesOptions{OutageTimeout: time.Second})
 }
 

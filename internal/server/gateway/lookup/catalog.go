@@ -148,6 +148,6 @@ type RangeRequest struct {
 // BulkReader is a HolderReader that reads many ranges with few requests.
 type BulkReader interface {
 	Catalog
-	// ReadRanges calls the Receive of each request, concurrently, unless ctx ends.
+	// ReadRanges calls the Receive of each request, concurrently. If ctx ends or no server answers, it returns without the remaining calls.
 	ReadRanges(ctx context.Context, requests iter.Seq[RangeRequest])
 }

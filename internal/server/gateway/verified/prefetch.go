@@ -68,6 +68,8 @@ type stream struct {
 	// successor, if set, is the stream that this one has run into, and gets its credit.
 	successor *stream
 	wasRead   chan struct{}
+	// readsEnded is closed once no further piece can arrive. After an outage some have not.
+	readsEnded chan struct{}
 }
 
 func (s *stream) findLast() *stream {
@@ -182,7 +184,7 @@ func (p *prefetcher) dropPiece(piece *expectedPiece) {
 
 // runStream follows a read of first that goes on from offset to rangeEnd.
 func (p *prefetcher) runStream(first lookup.File, offset, rangeEnd int64) {
-	s := &stream{wasRead: make(chan struct{}, 1)}
+	s := &stream{wasRead: make(chan struct{}, 1), readsEnded: make(chan struct{})}
 	defer p.endStream(s)
 	p.catalog.ReadRanges(p.ctx, func(yield func(lookup.RangeRequest) bool) {
 		visitRange := func(file lookup.File, offset, end int64) bool {
@@ -203,6 +205,7 @@ func (p *prefetcher) runStream(first lookup.File, offset, rangeEnd int64) {
 			p.order.visitFilesAfter(p.ctx, first, func(file lookup.File) bool { return visitRange(file, 0, file.Object.Size) }, func() bool { return p.waitForRead(s) })
 		}
 	})
+	close(s.readsEnded)
 	for isActive := true; isActive && p.hasUnreadPieces(s); {
 		isActive = p.waitForRead(s)
 	}
@@ -253,6 +256,8 @@ func (p *prefetcher) visitPiece(s *stream, file lookup.File, span content.Span, 
 				return errors.Join(cache.ErrUnavailable, err) // A reader then asks the holders itself.
 			}
 			return nil
+		case <-s.readsEnded:
+			return cache.ErrUnavailable
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -25,8 +25,8 @@ const simulatedRoundTrip = 100 * time.Millisecond
 type bulkHolders struct {
 	distantHolders
 	files []lookup.File
-	// failsInBulk makes every range of ReadRanges fail.
-	failsInBulk bool
+	// failsInBulk makes every range of ReadRanges fail. endsInBulk makes it return before it has received one.
+	failsInBulk, endsInBulk bool
 }
 
 type writerToFunc func(io.Writer) (int64, error)
@@ -37,6 +37,10 @@ func (h *bulkHolders) ReadRanges(ctx context.Context, requests iter.Seq[lookup.R
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	for request := range requests {
+		if h.endsInBulk {
+			time.Sleep(simulatedRoundTrip)
+			return
+		}
 		reads.Go(func() {
 			request.Receive(writerToFunc(func(output io.Writer) (int64, error) {
 				if h.failsInBulk {
@@ -59,7 +63,9 @@ type simulation struct {
 
 func (s *simulation) readRange(index int, span content.Span) {
 	s.readBytes.Add(span.Length)
-	if err := s.CopyRange(s.t.Context(), s.holders.files[index], span, io.Discard); err != nil {
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+	defer cancel()
+	if err := s.CopyRange(ctx, s.holders.files[index], span, io.Discard); err != nil {
 		s.t.Errorf("index=%d span=%v: %v", index, span, err)
 	}
 }
@@ -162,6 +168,12 @@ func TestPrefetchFollowsSequentialReadsAndNoOthers(t *testing.T) {
 		}, 20, 1},
 		"a failure of the prefetch": {100, fileBytes, func(s *simulation) {
 			s.holders.failsInBulk = true
+			for index := range 100 {
+				s.readFile(index)
+			}
+		}, 200, 1},
+		"an outage that ends the prefetch": {100, fileBytes, func(s *simulation) {
+			s.holders.endsInBulk = true
 			for index := range 100 {
 				s.readFile(index)
 			}
