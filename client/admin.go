@@ -12,6 +12,11 @@ func (c *Client) FetchAddress(ctx context.Context) (string, error) {
 	return admin.FetchAddress(ctx, c.session)
 }
 
+// FetchBaseURLs returns the archive's address, if it has one, and the URL of each active server.
+func (c *Client) FetchBaseURLs(ctx context.Context) ([]string, error) {
+	return admin.FetchBaseURLs(ctx, c.session)
+}
+
 // FetchArchiveFile returns the contents of an archive file with the newest epoch as its
 // checkpoint, and the URLs of several servers: verified ones first, and of as many operators as possible.
 func (c *Client) FetchArchiveFile(ctx context.Context) ([]byte, error) {

@@ -34,6 +34,9 @@ type ReadOptions struct {
 	// the path turns out to have changed. It returns the number of leading bytes of the range to
 	// omit, which resumes an earlier read.
 	Prepare func(File) (skipCount int64, err error)
+	// OutageTimeout is how long a read that has written bytes keeps trying while no further ones
+	// arrive, because the network is down or every server is. With 0 it fails with ErrUnavailable.
+	OutageTimeout time.Duration
 }
 
 // ReadResult describes a read. After an error, ByteCount is the length of the verified prefix

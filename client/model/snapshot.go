@@ -41,6 +41,8 @@ type ReadFilesOptions struct {
 	IsOrdered bool
 	// ReceiverCount bounds the concurrent calls of Receive otherwise. The default is 64.
 	ReceiverCount int
+	// MaxPendingCount bounds the files that are requested and not yet received. The default and the most is 8,192.
+	MaxPendingCount int
 	// OutageTimeout is how long a call that has received bytes keeps trying while no further ones arrive, because
 	// the network is down or every server is. The default is 15 minutes. A negative value means no repetition.
 	// After that, or if no server answers from the start, the call fails with ErrUnavailable.

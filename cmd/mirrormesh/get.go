@@ -18,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/gctuning"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/localcopy"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // treeHeapBytes keeps a recursive download within 256 MiB while it waits for a slow disk.
@@ -67,7 +68,7 @@ deleted, unless the archive itself has published it.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: global.completeArchivePath,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			reference, err := options.applyCitation(command, arguments[0])
+			cited, err := options.applyCitation(command, arguments[0])
 			if err == nil {
 				err = options.selection.parse(command)
 			}
@@ -80,13 +81,16 @@ deleted, unless the archive itself has published it.`,
 			if options.recursive {
 				global.manifestCacheBytes = treeManifestCacheBytes
 				gctuning.SetTarget(treeHeapBytes)
-				global.listingName = formatListingName(reference)
+				global.listingName = formatListingName(cited.reference)
 			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
-				if options.recursive {
-					return options.downloadTree(command, archive, reference)
+				if err := cited.checkArchive(command.Context(), archive); err != nil {
+					return err
 				}
-				return options.downloadFile(command, archive, reference)
+				if options.recursive {
+					return options.downloadTree(command, archive, cited.reference)
+				}
+				return options.downloadFile(command, archive, cited.reference)
 			})
 		},
 	}
@@ -102,10 +106,10 @@ deleted, unless the archive itself has published it.`,
 	return command
 }
 
-// applyCitation returns the reference that argument stands for, and sets the options that a URL implies.
-func (o *getOptions) applyCitation(command *cobra.Command, argument string) (string, error) {
+// applyCitation returns what argument names, and sets the options that a URL implies.
+func (o *getOptions) applyCitation(command *cobra.Command, argument string) (citation, error) {
 	if !isURL(argument) {
-		return argument, nil
+		return citation{reference: argument}, nil
 	}
 	cited, err := parseCitation(argument)
 	o.recursive = o.recursive || cited.isDirectory
@@ -114,7 +118,7 @@ func (o *getOptions) applyCitation(command *cobra.Command, argument string) (str
 			err = newUsageError("--epoch=%d differs from epoch=%d of the URL", flagEpoch, o.selection.epoch)
 		}
 	}
-	return cited.reference, err
+	return cited, err
 }
 
 func (o *getOptions) validate(command *cobra.Command) (err error) {
@@ -148,7 +152,7 @@ func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client
 	if strings.HasSuffix(reference, "/") {
 		return newUsageError("%q names a directory; add -r to download it", reference)
 	}
-	o.read.Epoch = o.selection.epoch
+	o.read.Epoch, o.read.OutageTimeout = o.selection.epoch, download.DefaultOutageTimeout
 	if o.selection.tag != "" {
 		snapshot, err := archive.OpenSnapshot(ctx, client.SnapshotOptions{Directory: unescapePath(reference), Tag: o.selection.tag})
 		if err != nil {

@@ -1,16 +1,24 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
 
 // citationPattern matches the path of a URL of the public HTTP interface, which may start with a server's own prefix.
-var citationPattern = regexp.MustCompile(`(?s)^.*?(?:(?:/epochs/([^/]+))?/files/(.*)|/(blake3|sha256)/([^/]+))$`)
+var citationPattern = regexp.MustCompile(`(?s)^(.*?)(?:(?:/epochs/([^/]+))?/files/(.*)|/(blake3|sha256)/([^/]+))$`)
 
-// citation is what a URL names. The URL's host is not used: the archive file selects the archive.
+// citation is what a URL names.
 type citation struct {
+	// location is the host and the prefix of a URL that names a path, and otherwise "".
+	location  string
 	reference string
 	// epochText is "" for the newest epoch.
 	epochText   string
@@ -32,17 +40,36 @@ func parseCitation(text string) (citation, error) {
 	if match == nil {
 		return citation{}, newUsageError("url=%q must end in /epochs/N/files/PATH, /files/PATH, /blake3/HEX or /sha256/HEX", text)
 	}
-	cited := citation{reference: match[2], epochText: parsed.Query().Get("epoch")}
-	if match[1] != "" {
-		cited.epochText = match[1]
+	cited := citation{reference: match[3], epochText: parsed.Query().Get("epoch")}
+	if match[2] != "" {
+		cited.epochText = match[2]
 	}
-	if match[3] != "" {
-		cited.reference = match[3] + ":" + match[4]
+	if match[4] != "" {
+		cited.reference = match[4] + ":" + match[5]
 		return cited, nil
 	}
-	cited.isDirectory = strings.HasSuffix(parsed.Path, "/")
+	cited.location, cited.isDirectory = parsed.Host+match[1], strings.HasSuffix(parsed.Path, "/")
 	if name := strings.TrimSuffix(cited.reference, "/"); escapedPathPattern.MatchString("/" + name) {
 		cited.reference = "/" + cited.reference
 	}
 	return cited, nil
+}
+
+// checkArchive refuses a location that is neither the address nor a server of archive. Another archive may have other bytes at the same path and epoch.
+func (c citation) checkArchive(ctx context.Context, archive *client.Client) error {
+	if c.location == "" {
+		return nil
+	}
+	isCited := func(baseURL string) bool {
+		parsed, err := url.Parse(baseURL)
+		return err == nil && strings.EqualFold(parsed.Host+strings.TrimSuffix(parsed.Path, "/"), c.location)
+	}
+	if baseURLs, err := archive.FetchBaseURLs(ctx); err != nil || slices.ContainsFunc(baseURLs, isCited) {
+		return err
+	}
+	arguments := fmt.Sprintf("%q", cmp.Or(c.reference, "/"))
+	if c.epochText != "" {
+		arguments += " with --epoch=" + c.epochText
+	}
+	return newUsageError("%q is neither the address nor a server of the archive %q. If the URL is of this archive, get %s", c.location, archive.ArchiveName(), arguments)
 }

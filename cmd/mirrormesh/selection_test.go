@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
 
 var selectableFiles = map[string][]byte{"a.csv": {1}, "b.txt": {2, 2}, "raw/c.csv": {3, 3, 3}, "raw/deep/d.bin": {4, 4, 4, 4}, "rawer/é f.csv": {5}}
@@ -103,7 +106,7 @@ func TestGetAcceptsACitationURL(t *testing.T) {
 	f.Publish(map[string][]byte{"set/files/a b?": []byte("old"), "blake3:name": []byte("named")})
 	f.Publish(map[string][]byte{"set/files/a b?": []byte("new")})
 	for url, expected := range map[string]string{
-		"/epochs/1/files/set/files/a%20b%3F": "old", "/prefix/files/set/files/a%20b%3F?epoch=1": "old", "/files/set/files/a%20b%3F": "new", "/files/blake3:name": "named",
+		"/epochs/1/files/set/files/a%20b%3F": "old", "/files/set/files/a%20b%3F?epoch=1": "old", "/files/set/files/a%20b%3F": "new", "/files/blake3:name": "named",
 	} {
 		f.checkOutput(expected, "get", f.Servers[0].URL+url, "-o", "-")
 	}
@@ -112,4 +115,21 @@ func TestGetAcceptsACitationURL(t *testing.T) {
 	f.run(exitUsage, "get", f.Servers[0].URL+"/epochs/1/files/set/", "--epoch", "2")
 	f.run(exitUsage, "get", f.Servers[0].URL+"/epochs/0/files/set/")
 	f.run(exitUsage, "get", f.Servers[0].URL+"/v1/epoch")
+}
+
+func TestGetRefusesTheURLOfAnotherArchive(t *testing.T) {
+	other := apitest.Start(t, 1)
+	f := newReaderFixture(t, 3)
+	f.Publish(map[string][]byte{"set/file": []byte("data")})
+	for _, server := range f.Servers {
+		f.checkOutput("data", "get", server.URL+"/epochs/1/files/set/file", "-o", "-")
+	}
+	for _, baseURL := range []string{other.Servers[0].URL, f.Servers[0].URL + "/other"} {
+		f.checkContains(f.run(exitUsage, "get", baseURL+"/epochs/1/files/set/", "-o", "copy", "--delete"), `"set/" with --epoch=1`)
+	}
+	if _, err := os.Stat("copy"); err == nil {
+		t.Error("the refused download has created its output")
+	}
+	// A hash names the same bytes in every archive.
+	f.checkOutput("data", "get", other.Servers[0].URL+"/blake3/"+content.DescribeBytes([]byte("data")).ID.String(), "-o", "-")
 }

@@ -6,12 +6,9 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"math"
 	"os"
 	"path"
 	"syscall"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
@@ -61,9 +58,7 @@ func (s Saver) SaveFiles(ctx context.Context, targets iter.Seq2[*Target, error])
 		return nil
 	}
 	smallFiles := &smallFileWriter{ctx: ctx, saver: s}
-	jobs := semaphore.NewWeighted(int64(cmp.Or(s.JobCount, math.MaxInt)))
 	receive := func(target *Target, offset int64, content io.WriterTo) error {
-		defer jobs.Release(1)
 		if target.File.Size <= maxSmallFileBytes {
 			smallFiles.writeFile(target, content)
 			return nil
@@ -73,7 +68,7 @@ func (s Saver) SaveFiles(ctx context.Context, targets iter.Seq2[*Target, error])
 	}
 	err := s.Archive.ReadFiles(readContext, func(yield func(client.FileRequest, error) bool) {
 		for target, err := range targets {
-			if err = cmp.Or(err, jobs.Acquire(readContext, 1)); err != nil {
+			if err != nil {
 				yield(client.FileRequest{}, err)
 				return
 			}
@@ -83,7 +78,7 @@ func (s Saver) SaveFiles(ctx context.Context, targets iter.Seq2[*Target, error])
 				return
 			}
 		}
-	}, client.ReadFilesOptions{ReceiverCount: min(max(2, descriptors.GetBudget().Limit/descriptorsPerReceiver), maxReceiverCount)})
+	}, client.ReadFilesOptions{MaxPendingCount: s.JobCount, ReceiverCount: min(max(2, descriptors.GetBudget().Limit/descriptorsPerReceiver), maxReceiverCount)})
 	smallFiles.commitRemaining()
 	return cmp.Or(context.Cause(readContext), err)
 }

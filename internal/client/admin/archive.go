@@ -37,6 +37,22 @@ func FetchAddress(ctx context.Context, c *session.Client) (string, error) {
 	return address, nil
 }
 
+// FetchBaseURLs implements client.Client.FetchBaseURLs.
+func FetchBaseURLs(ctx context.Context, c *session.Client) (baseURLs []string, _ error) {
+	members, err := c.FetchNewestMembership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if members.Address != "" {
+		baseURLs = append(baseURLs, members.Address)
+	}
+	directory, err := c.FetchDirectory(ctx)
+	for _, mirror := range directory {
+		baseURLs = append(baseURLs, mirror.URL)
+	}
+	return baseURLs, err
+}
+
 // HasEffect reports whether members and, for a purge, the newest verified manifest show the effect of change.
 func HasEffect(ctx context.Context, c *session.Client, members *membership.Membership, change membership.Change) (bool, error) {
 	hasEffect := members.HasEffect(change)

@@ -27,8 +27,9 @@ type fileReader struct {
 	ctx    context.Context
 	client *session.Client
 	queue  *download.Queue
-	// pending has maxOrderedBytes, of which each file takes its cost.
+	// pending has maxOrderedBytes, of which each file takes its cost. That is at least minCost.
 	pending   *semaphore.Weighted
+	minCost   int64
 	isOrdered bool
 	// Files wait in fetched once they are in memory, and in streamed if they are larger than a piece. Each channel has
 	// its own receivers, since a large file needs the queue, which waits for the others. In order, all use streamed.
@@ -37,8 +38,8 @@ type fileReader struct {
 
 // StreamFiles implements client.Client.ReadFiles.
 func StreamFiles(ctx context.Context, c *session.Client, requests iter.Seq2[model.FileRequest, error], options model.ReadFilesOptions) error {
-	if options.ReceiverCount < 0 {
-		return fmt.Errorf("%w: receiverCount=%d must not be negative", model.ErrInvalidArgument, options.ReceiverCount)
+	if options.ReceiverCount < 0 || options.MaxPendingCount < 0 {
+		return fmt.Errorf("%w: receiverCount=%d and maxPendingCount=%d must not be negative", model.ErrInvalidArgument, options.ReceiverCount, options.MaxPendingCount)
 	}
 	receiverCount := cmp.Or(options.ReceiverCount, defaultReceiverCount)
 	if options.IsOrdered {
@@ -47,6 +48,7 @@ func StreamFiles(ctx context.Context, c *session.Client, requests iter.Seq2[mode
 	group, ctx := errgroup.WithContext(ctx)
 	r := &fileReader{
 		ctx: ctx, client: c, pending: semaphore.NewWeighted(maxOrderedBytes), isOrdered: receiverCount == 1,
+		minCost: maxOrderedBytes / int64(min(cmp.Or(options.MaxPendingCount, maxPendingCount), maxPendingCount)),
 		queue:   c.Downloader.StartQueue(ctx, download.QueueOptions{OutageTimeout: cmp.Or(options.OutageTimeout, download.DefaultOutageTimeout)}),
 		fetched: make(chan *fileContent, maxPendingCount), streamed: make(chan *fileContent, maxPendingCount),
 	}
@@ -72,7 +74,7 @@ func (r *fileReader) requestFiles(requests iter.Seq2[model.FileRequest, error]) 
 		if err != nil {
 			return err
 		}
-		file := &fileContent{reader: r, request: request, cost: maxOrderedBytes / maxPendingCount}
+		file := &fileContent{reader: r, request: request, cost: r.minCost}
 		file.transfer, file.err = newDownloadRequest(request.File, model.ReadOptions{Range: request.Range})
 		isStreamed := file.err == nil && file.transfer.Length > download.PieceSize
 		isFetched := file.err == nil && file.transfer.Length > 0 && !isStreamed

@@ -109,9 +109,24 @@ func readResolved(ctx context.Context, c *session.Client, request lookup, resolv
 	if len(transfer.Mirrors) == 0 {
 		transfer.Mirrors = c.Locator.FindCandidates(ctx, transfer.Object) // Once, not for each segment.
 	}
-	for {
+	var deliveredAt time.Time
+	readRest := func() error {
 		part, err := c.Downloader.Read(ctx, transfer, output)
 		result.ByteCount, result.MirrorURL = result.ByteCount+part.ByteCount, cmp.Or(result.MirrorURL, part.Mirror.URL)
+		if part.ByteCount > 0 {
+			transfer.Offset, transfer.Length, deliveredAt = transfer.Offset+part.ByteCount, transfer.Length-part.ByteCount, time.Now()
+		}
+		return err
+	}
+	mayRepeat := func(err error) bool {
+		return download.MayBeOutage(err) && time.Since(deliveredAt) < options.OutageTimeout
+	}
+	for {
+		startCount := result.ByteCount
+		_, err := c.Downloader.RepeatDuringOutage(ctx, readRest, mayRepeat)
+		if result.ByteCount > startCount && mayRepeat(err) { // Progress resets the limit on attempts.
+			continue
+		}
 		if _, allFailed := errors.AsType[*download.Error](err); !allFailed {
 			return result, err
 		}
@@ -131,7 +146,7 @@ func readResolved(ctx context.Context, c *session.Client, request lookup, resolv
 		default:
 			return readResolved(ctx, c, request, current, options, output) // Each repetition needs a further certified version.
 		}
-		transfer.Offset, transfer.Length, transfer.StopsAtRetirement = transfer.Offset+part.ByteCount, transfer.Length-part.ByteCount, false
+		transfer.StopsAtRetirement = false
 	}
 }
 

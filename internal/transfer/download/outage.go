@@ -2,6 +2,7 @@ package download
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
@@ -16,6 +17,12 @@ const (
 	// and the end of an outage can each explain one of those.
 	maxAnsweredAttemptCount = 3
 )
+
+// MayBeOutage reports whether err is a failure of every mirror that a lost network can explain.
+func MayBeOutage(err error) bool {
+	failed, ok := errors.AsType[*Error](err)
+	return ok && !errors.Is(err, ErrRetired) && !failed.isDefinitive()
+}
 
 // RepeatDuringOutage calls attempt, with exponential backoff, while mayRepeat accepts its error and the reader seems
 // to be cut off. isOutage means that the last attempt has failed, and that no server has answered any request meanwhile.

@@ -227,6 +227,5 @@ func (q *Queue) getDeliveredAt() time.Time {
 
 // mayRepeat reports whether an outage may explain err, and has not exceeded Options.OutageTimeout.
 func (q *Queue) mayRepeat(err error) bool {
-	failed, ok := errors.AsType[*Error](err)
-	return ok && !errors.Is(err, ErrRetired) && !failed.isDefinitive() && time.Since(q.getDeliveredAt()) < q.options.OutageTimeout
+	return MayBeOutage(err) && time.Since(q.getDeliveredAt()) < q.options.OutageTimeout
 }
