@@ -49,7 +49,7 @@ const (
 )
 
 // Query asks for the manifest pages that one walk reads. It sets at most one of Paths, Digest,
-// List, Scan and Rows; with none it asks only for the optional parts of an [Answer].
+// Scan and Rows; with none it asks only for the optional parts of an [Answer].
 type Query struct {
 	// Epoch and Root are those of the client's newest verified header: see [Query.SelectRoot].
 	Epoch uint64       `cbor:"1,keyasint"`
@@ -64,7 +64,6 @@ type Query struct {
 
 	Paths  []string `cbor:"7,keyasint,omitempty"`
 	Digest *Digest  `cbor:"8,keyasint,omitempty"`
-	List   *List    `cbor:"9,keyasint,omitempty"`
 	Scan   *Scan    `cbor:"10,keyasint,omitempty"`
 	Rows   *RowScan `cbor:"20,keyasint,omitempty"`
 
@@ -103,13 +102,6 @@ func (d Digest) Matches(entry manifest.Entry) bool {
 		return entry.Object.SHA256 == d.Hash
 	}
 	return entry.Object.ID == d.Hash
-}
-
-// List holds the arguments of [manifest.Tree.List].
-type List struct {
-	Directory string `cbor:"1,keyasint,omitempty"`
-	After     string `cbor:"2,keyasint,omitempty"`
-	Limit     int    `cbor:"3,keyasint"`
 }
 
 // Scan holds a [manifest.Selection], whose Epoch is Query.AsOf.
@@ -202,20 +194,18 @@ func ParseQuery(data []byte) (Query, error) {
 
 func (q Query) validate() error {
 	walkCount := 0
-	for _, isSet := range []bool{len(q.Paths) > 0, q.Digest != nil, q.List != nil, q.Scan != nil, q.Rows != nil} {
+	for _, isSet := range []bool{len(q.Paths) > 0, q.Digest != nil, q.Scan != nil, q.Rows != nil} {
 		if isSet {
 			walkCount++
 		}
 	}
 	switch {
 	case walkCount > 1:
-		return errors.New("at most one of paths, digest, list, scan and rows may be set")
+		return errors.New("at most one of paths, digest, scan and rows may be set")
 	case len(q.Paths) > MaxQueryPathCount:
 		return fmt.Errorf("pathCount=%d exceeds %d", len(q.Paths), MaxQueryPathCount)
 	case len(q.KnownPages) > MaxKnownPageCount:
 		return fmt.Errorf("knownPageCount=%d exceeds %d", len(q.KnownPages), MaxKnownPageCount)
-	case q.List != nil && (q.List.Limit < 1 || q.List.Limit > MaxListCount):
-		return fmt.Errorf("list limit=%d must be from 1 to %d", q.List.Limit, MaxListCount)
 	case q.Scan != nil && len(q.Scan.Ranges) > MaxScanRangeCount:
 		return fmt.Errorf("rangeCount=%d exceeds %d", len(q.Scan.Ranges), MaxScanRangeCount)
 	case q.Rows != nil && (q.Rows.Limit < 1 || q.Rows.Limit > MaxListCount):

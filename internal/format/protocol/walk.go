@@ -74,8 +74,6 @@ func (q Query) Walk(tree manifest.Tree) (*Trace, error) {
 	tree.Source = trace
 	var err error
 	switch {
-	case q.List != nil:
-		_, err = tree.List(q.List.Directory, q.List.After, q.selectEpoch(), q.List.Limit)
 	case q.Scan != nil:
 		err = q.RunScan(tree, func(manifest.Entry) bool { trace.ScannedCount++; return true })
 	case q.Rows != nil:

@@ -89,7 +89,7 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		{"/v1/query", []byte("text"), 400, "malformed"},
 		{"/v1/query", make([]byte, protocol.MaxQueryBytes+1), 413, "maxBytes"},
 		{"/v1/query", signing.Encode(protocol.Query{Paths: []string{"a//b"}}), 400, "invalid path"},
-		{"/v1/query", signing.Encode(protocol.Query{List: &protocol.List{}}), 400, "limit=0"},
+		{"/v1/query", signing.Encode(protocol.Query{Rows: &protocol.RowScan{}}), 400, "limit=0"},
 		{"/v1/query", signing.Encode(protocol.Query{Epoch: 9}), 503, "behind"},
 		{"/v1/query", signing.Encode(protocol.Query{Root: unknown, Pinned: true, Paths: []string{"a"}}), 503, "does not have the pages"},
 	} {
@@ -183,7 +183,7 @@ func FuzzQueryCausesNoInternalError(f *testing.F) {
 	mesh.Publish(map[string][]byte{"a/b": {1}, "c": {2}})
 	root := mesh.Source.Current().Header.ManifestRoot
 	for _, query := range []protocol.Query{
-		{Paths: []string{"a/b"}, WithMirrors: true, WithHolderMap: true}, {Epoch: 1, Root: root, List: &protocol.List{Directory: "a", Limit: 1}},
+		{Paths: []string{"a/b"}, WithMirrors: true, WithHolderMap: true}, {Epoch: 1, Root: root, Scan: &protocol.Scan{Prefix: "a/", IsShallow: true}},
 		{Newest: true, Scan: &protocol.Scan{ChangedOnly: true}}, {Digest: &protocol.Digest{}, WithMembership: true},
 	} {
 		f.Add(signing.Encode(query))

@@ -45,7 +45,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	if err != nil {
 		return nil, err
 	}
-	isLarge := query.List != nil || query.Scan != nil || (query.Rows != nil && query.Rows.Limit > 1) || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership
+	isLarge := query.Scan != nil || (query.Rows != nil && query.Rows.Limit > 1) || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership
 	if isLarge {
 		if err := h.acquireLargeRequest(ctx); err != nil {
 			return nil, err
