@@ -3,6 +3,7 @@ package auditor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -53,9 +54,11 @@ func (r RetainedServer) handlePeerRequest(_ context.Context, from signing.Public
 
 func (r RetainedServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, attestation.MaxRetainedRequestBytes))
-	if err == nil {
-		body, err = r.findPage(body)
+	if err != nil {
+		http.Error(writer, fmt.Sprintf("read a request of at most %d bytes: %v", attestation.MaxRetainedRequestBytes, err), http.StatusBadRequest)
+		return
 	}
+	body, err = r.findPage(body)
 	switch {
 	case errors.Is(err, errUnknownRanges):
 		http.Error(writer, err.Error(), http.StatusNotFound)
