@@ -26,7 +26,7 @@ That gives 1.8 s for `mixed` and 1.2 s for `chunks`.
 
 `large` has only 7 holders. With one seed, `eu` had a single one, of 2,000 Mbit/s, and `asia` had three with 3,000 together. The rest must come from other regions.
 A new TCP connection from a server with BBR delivered 11 KB × 2^(t/RTT) after its first byte, so 64 connections fill a 2,000 Mbit/s link after 0.7 s from `us`, and after 1.4 s from `asia`.
-That seed's limit is therefore about 3.0 s from either region, and 4.7 s from `eu` without distant holders. 3 s holds only for files whose holders are luckier.
+That seed's limit is therefore about 3.0 s from either region, and 4.7 s from `eu` without distant holders. 3 s needs faster holders in the reader's region.
 
 ## Options
 
@@ -75,10 +75,22 @@ Local, alternating, `mixed` from `eu` took 2.08 and 2.10 s against 2.75 and 3.25
 - The last small files waited up to 10 s for a full batch, whose size counted the bytes of a stalled request. That wait now ends after 10 ms.
 - Distant holders stopped 0.8 s before the end of `large`, because the rule compared them with the link's peak rate. It now uses the rate of the faster holders.
 
+## Result
+
+[performance.md](../docs/development/performance.md) has the three quiet runs of eef168b6. `chunks` meets its goal. `mixed` is at its roofline from `eu` in two runs, and took 3.11 s in the first, which I did not diagnose.
+From `asia` it takes 2.2 to 2.3 s: that region's servers have 3.5 Gbit/s, and the others arrive too late. `large` misses 3 s in every run, at 3.3 to 4.5 s.
+Its peak was 69 to 86% of the link in five of six runs, which suggests that the holders were the limit, but I did not record their links for those seeds.
+Traces of another seed show what is left: distant requests start 0.18 s after near ones, and 64 connections to one holder bound its slow start.
+The last change was not timed alone on a quiet machine, and its seeds differ from those of the sweep, so it may have cost `large` some time.
+
+The warm p99 beside four downloads, and a million files beside the reference load, are not measured: both quiet runs reached my own timeout of 190 s.
+On the shared machine, four clients completed `mixed` with the right bytes beside the reference faults, but the reads alone already failed there.
+
 ## Other measurements
 
 | Case | Result |
 |---|---|
 | 100 GB, sparse, from 4 servers on loopback, of which 2 stopped after 10 s; the bytes were discarded | 34 s, with a heap of at most 129 MiB (local) |
 | `get -r` of 100,000 files of 25 KB at 1 Gbit/s to ext4, without a route for 305 s | It finished 17 s after the route returned, with 1.6 GiB left, in 183 MiB (local) |
+| The same without the outage | 22.0 s, 91% of the link, in 201 MiB (local) |
 | `benchmarks/joining-server.sh` on ext4 | 10,200 files/s; rsync without a sync 8,900 (local) |
