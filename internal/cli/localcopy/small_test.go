@@ -72,6 +72,30 @@ func TestBatchGetsItsNamesOnlyAfterASuccessfulSync(t *testing.T) {
 	}
 }
 
+// otherVolume contains no file, as if a file system were mounted inside the tree.
+type otherVolume struct{ fakeVolume }
+
+func (*otherVolume) containsFile(fs.FileInfo) bool { return false }
+func (*otherVolume) Close() error                  { return nil }
+
+func TestFileOnAnotherDeviceDoesNotDependOnASyncOfTheVolume(t *testing.T) {
+	const fileCount = 2 * minBatchFileCount
+	local, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	writer, target := &smallFileWriter{ctx: t.Context(), saver: newTestSaver(local, func(*Target, error) {})}, &otherVolume{}
+	synctest.Test(t, func(*testing.T) {
+		writer.startOnce.Do(func() { writer.startStages(target) })
+		for index := range fileCount {
+			writer.writeFile(&Target{savedFile, fmt.Sprint("file", index)}, bytes.NewReader(savedData))
+		}
+		writer.commitRemaining()
+	})
+	if named, _ := fs.Glob(local.FS(), "file*"); len(named) != fileCount || target.syncCount.Load() != 0 {
+		t.Errorf("fileCount=%d after syncCount=%d, expected %d and 0", len(named), target.syncCount.Load(), fileCount)
+	}
+	requireSuccess(t, local.Close())
+}
+
 // BenchmarkSmallFiles saves 37,000 files of 10 kB from memory, nearly in order. TMPDIR selects the file system.
 func BenchmarkSmallFiles(b *testing.B) {
 	const fileCount, shuffledCount = 37_000, 4000
