@@ -31,7 +31,7 @@ Calling every `Receive` with the error would have fixed both hangs in one place.
 | Outages | All servers paused for 40 s or killed for 20 s under `get -r`, and killed for 14 s under Python's `get` |
 | Listings | 120 walks of 12,000 files with pages dropped, repeated, reordered or damaged. With one honest server of three all 60 were exact; with none, 41 were exact and 19 failed, never as "not found" |
 | Changes | Replacement and retirement under a stopped download and behind a gateway's cache; two files that no mirror has |
-| 29ef398 | 36 command lines gave equal exit codes and files with the released program and servers, and with the new ones |
+| 29ef398 | 35 command lines gave equal exit codes and files with the released program and servers, and with the new ones |
 
 The reviewer also read the changed fault tests of `localcopy`. They are as strict as before, except that the case of a file on another device had been dropped. It has a test again.
 
