@@ -34,6 +34,7 @@ var getPollSlots = sync.OnceValue(func() *semaphore.Weighted { return semaphore.
 
 // pushPhase is a period in which the publisher sends bytes of a batch. No job can be judged or needed before it ends.
 type pushPhase struct {
+	startTime time.Time
 	// done is closed once the other fields are set.
 	done           chan struct{}
 	endTime        time.Time
@@ -44,10 +45,11 @@ type pushPhase struct {
 func (c *collector) updatePushPhase() {
 	phase := c.pushPhase.Load()
 	if isOpen := phase != nil && !wakeup.IsClosed(phase.done); isOpen && c.pushCount == 0 {
-		phase.endTime, phase.bytesPerSecond = time.Now(), float64(c.pushedBytes)/max(time.Since(c.startTime), time.Second).Seconds()
+		c.pushDuration += time.Since(phase.startTime)
+		phase.endTime, phase.bytesPerSecond = time.Now(), float64(c.pushedBytes)/max(c.pushDuration, time.Second).Seconds()
 		close(phase.done)
 	} else if phase == nil || (!isOpen && c.pushCount > 0) {
-		c.pushPhase.Store(&pushPhase{done: make(chan struct{})})
+		c.pushPhase.Store(&pushPhase{startTime: time.Now(), done: make(chan struct{})})
 		c.updatePushPhase()
 	}
 }

@@ -215,6 +215,24 @@ func TestHolderThatOnlyClaimsProgressCannotHangAnUpload(t *testing.T) {
 	})
 }
 
+func TestWaitingForJobsDoesNotLowerTheRateThatTheyNeed(t *testing.T) {
+	const bytesPerSecond = 10_000
+	synctest.Test(t, func(t *testing.T) {
+		batch, startTime := newMeshOf(3, nil).newBatch(make([]byte, relayedSize)), time.Now()
+		relays := getRelays(batch)
+		relays.isWithholding = func(uint32) bool { return true }
+		batch.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if job, isJob := relays.jobs.Load(request.URL.Query().Get(protocol.JobParameter)); isJob {
+				job.(*fakeJob).receivedBytes.Store(int64(time.Since(startTime).Seconds() * bytesPerSecond))
+			}
+			return relays.RoundTrip(request)
+		})}
+		if err := batch.Run(t.Context(), acceptReceipts); err != nil || time.Since(startTime) > time.Minute {
+			t.Errorf("Run = %v after %v, expected success within a minute", err, time.Since(startTime))
+		}
+	})
+}
+
 // roundTripFunc implements [http.RoundTripper].
 type roundTripFunc func(*http.Request) (*http.Response, error)
 

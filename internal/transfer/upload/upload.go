@@ -136,6 +136,8 @@ type collector struct {
 	pushCount   int
 	pushedBytes int64
 	pushPhase   atomic.Pointer[pushPhase]
+	// pushDuration is the sum of the ended push phases.
+	pushDuration time.Duration
 	// interrupted holds the failed transfers that may succeed if they are repeated.
 	interrupted []*transfer
 	// runningCount counts the transfers that have not ended, and progressingCount those that have not stalled either.
