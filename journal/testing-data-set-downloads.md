@@ -28,6 +28,7 @@ Calling every `Receive` with the error would have fixed both hangs in one place.
 | Selections | 43 valid patterns as `--include` against `--exclude`; 60 random combinations through `get --delete`, `verify`, `du` and `export`; 12 encodings of a list. Trailing spaces are refused with their cause |
 | Interruptions | 36 runs under SIGKILL; up to four concurrent runs with different selections and `--delete`; no free bytes; no free inodes |
 | Mirrors | Wrong, shifted, truncated and trickled bytes on three servers; three killed; three paused. Each beside `get -r`, a `Snapshot`, Python, and s5cmd through a gateway |
+| HTTPS | One `get` of 12,001 files from 6 servers, and one beside two lying servers and a paused one |
 | Outages | All servers paused for 40 s or killed for 20 s under `get -r`, and killed for 14 s under Python's `get` |
 | Listings | 120 walks of 12,000 files with pages dropped, repeated, reordered or damaged. With one honest server of three all 60 were exact; with none, 41 were exact and 19 failed, never as "not found" |
 | Changes | Replacement and retirement under a stopped download and behind a gateway's cache; two files that no mirror has |
