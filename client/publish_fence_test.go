@@ -174,7 +174,8 @@ func TestKnownIssueLateCertificateFailsTheNextPublish(t *testing.T) {
 		})
 	}
 	files := []client.SourceFile{newSourceFile("directory/new", storedText)}
-	_, err := f.publisher.Publish(t.Context(), files, client.PublishOptions{Replace: true})
+	// AllowPurged disables speculation, so the poll of the start epoch ends before the change is sent, and cannot see the certificate.
+	_, err := f.publisher.Publish(t.Context(), files, client.PublishOptions{Replace: true, AllowPurged: true})
 	if err != nil && !errors.Is(err, client.ErrConflict) {
 		t.Fatal(err)
 	}
