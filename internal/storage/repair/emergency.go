@@ -85,7 +85,9 @@ func (p *Planner) checkEmergency(v *view, window shardWindow) (_ Emergency, must
 	case summary.FileCount == 0 || len(holders) > v.threshold:
 		delete(p.emergencies, shard)
 		return Emergency{}, false
-	case state == nil && len(holders) >= p.policy.RepairThreshold && v.hasTransientOutage(window):
+	case state == nil && len(holders) >= p.policy.RepairThreshold && v.hasTransientOutage(window) &&
+		v.Now.Sub(p.auditLags[shard].at) < transientPassLifetimes*p.policy.PassLifetime: // Outages may overlap.
+		p.waitingShards = append(p.waitingShards, shard)
 		return Emergency{}, false // No promise needs this copy yet. See journal/repair-under-churn.md.
 	case state == nil:
 		state = &emergencyState{repairers: map[int]chosenRepairer{}, holderCount: v.target}

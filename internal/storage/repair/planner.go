@@ -85,6 +85,8 @@ type Planner struct {
 
 	auditLags   map[uint32]auditLag
 	emergencies map[uint32]*emergencyState
+	// waitingShards lists the shards of the current plan that are at the threshold during a transient outage.
+	waitingShards []uint32
 	// surplusEpochs holds the epoch through which each surplus shard must be audited elsewhere.
 	surplusEpochs map[uint32]uint64
 
@@ -126,6 +128,7 @@ func (p *Planner) Plan(input Input) Plan {
 		return plan
 	}
 	isPostponed := p.updateWindows(v)
+	p.waitingShards = nil
 	var assigned, optional, required, ownCopies, urgentOwnCopies []uint32
 	var emergencyBytes int64
 	firstCopies := firstCopyPlan{ranks: map[uint32]int{}}
@@ -176,7 +179,7 @@ func (p *Planner) Plan(input Input) Plan {
 		plan.Assigned = plan.Assigned.Without(optional...)
 		maps.DeleteFunc(plan.Emergencies, func(shard uint32, _ Emergency) bool { return !plan.Assigned.Contains(shard) })
 	}
-	plan.AtRisk = attestation.NewShardSet(slices.Collect(maps.Keys(p.emergencies))...)
+	plan.AtRisk = attestation.NewShardSet(slices.AppendSeq(p.waitingShards, maps.Keys(p.emergencies))...)
 	plan.OwnCopies, plan.UrgentOwnCopies = attestation.NewShardSet(ownCopies...), attestation.NewShardSet(urgentOwnCopies...)
 	plan.FirstCopies, plan.Uncopied = firstCopies.listShards()
 	p.plan, p.hadTimers = plan, isPostponed || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
