@@ -2,6 +2,7 @@ package objects_test
 
 import (
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -18,6 +20,8 @@ import (
 type stalledDisk struct {
 	backend.FileSystem
 	mutex sync.RWMutex
+	// healthyPath, if not empty, is part of the path of the files whose reads never wait.
+	healthyPath string
 }
 
 type stalledFile struct {
@@ -27,6 +31,9 @@ type stalledFile struct {
 
 func (d *stalledDisk) Open(path string) (backend.File, error) {
 	file, err := d.FileSystem.Open(path)
+	if d.healthyPath != "" && strings.Contains(path, d.healthyPath) {
+		return stalledFile{file, &stalledDisk{}}, err
+	}
 	return stalledFile{file, d}, err
 }
 
@@ -36,9 +43,11 @@ func (f stalledFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buffer, offset)
 }
 
-func TestBusyDiskIsReportedAtOnceAndRefusesReadersWithAnAlternative(t *testing.T) {
+// startStalledServer returns once the server refuses stalledTarget, of which one read waits for the disk. Reads of healthyTarget do not wait.
+func startStalledServer(t *testing.T) (server *gatewaytest.Server, stalledTarget, healthyTarget string) {
+	t.Helper()
 	catalog, disk, data := gatewaytest.NewCatalog(), &stalledDisk{FileSystem: backend.OS}, gatewaytest.GenerateData(100_000)
-	server := gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
+	server = gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
 		store, err := objectstore.Open(t.TempDir(), objectstore.Options{FileSystem: disk})
 		if err != nil {
 			t.Fatal(err)
@@ -47,9 +56,10 @@ func TestBusyDiskIsReportedAtOnceAndRefusesReadersWithAnAlternative(t *testing.T
 	})
 	query := download.ObjectQuery{Object: gatewaytest.Publish(catalog, "f", data, server), Span: content.Span{Length: int64(len(data))}}
 	target := string(query.AppendTarget(nil))
+	query.Object = gatewaytest.Publish(catalog, "g", append(data[1:], 0), server)
+	disk.healthyPath = query.Object.ID.String()[8:]
 	disk.mutex.Lock()
-	resume := sync.OnceFunc(disk.mutex.Unlock)
-	defer resume()
+	t.Cleanup(disk.mutex.Unlock)
 	go func() {
 		if response, err := http.Get(server.URL + target); err == nil {
 			_ = response.Body.Close()
@@ -59,6 +69,24 @@ func TestBusyDiskIsReportedAtOnceAndRefusesReadersWithAnAlternative(t *testing.T
 		response, err := (&http.Client{Timeout: 100 * time.Millisecond}).Get(server.URL + target + "&wait=20")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable
 	})
+	return server, target, string(query.AppendTarget(nil))
+}
+
+func TestKnownIssueOneStalledReadRefusesOtherUncachedFiles(t *testing.T) {
+	server, _, target := startStalledServer(t)
+	response, err := http.Get(server.URL + target + "&wait=20")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = response.Body.Close()
+	if status := response.StatusCode; status != http.StatusOK && status != http.StatusServiceUnavailable {
+		t.Fatalf("status=%d, expected 200 or 503", status)
+	}
+	knownissue.ExpectFailure(t, response.StatusCode == http.StatusOK, "status=%d", response.StatusCode)
+}
+
+func TestBusyDiskIsReportedAtOnceAndRefusesReadersWithAnAlternative(t *testing.T) {
+	server, target, _ := startStalledServer(t)
 	header, _ := server.DialFrom("127.0.0.1").RequestHeader(target, http.StatusOK)
 	if load := download.ParseLoad(header.Get(download.LoadHeader)); load.Wait < 20*time.Millisecond {
 		t.Errorf("load = %+v, expected a wait of at least 20 ms", load)
