@@ -66,8 +66,8 @@ type Storage struct {
 	ReceiveBytesPerSecond ByteSize `toml:"receive_bytes_per_second" comment:"A cap on the files received by repair, upload and cache together, such as '10 MB'; '0' is no cap."`
 	ScrubBytesPerSecond   ByteSize `toml:"scrub_bytes_per_second" comment:"The read rate of the background check of every object."`
 	AdoptDirectories      []string `toml:"adopt_directories" comment:"Existing trees to serve from without copying. They are never modified."`
-	Disks                 []string `toml:"disks" comment:"Directories on further disks, which 'mirrormesh disk add' has prepared."`
-	DrainingDisks         []string `toml:"draining_disks" comment:"Those of disks and data_directory whose objects move to the others."`
+	Disks                 []string `toml:"disks,omitempty" comment:"Directories on further disks, which 'mirrormesh disk add' has prepared."`
+	DrainingDisks         []string `toml:"draining_disks,omitempty" comment:"Those of disks and data_directory whose objects move to the others."`
 }
 
 // listDirectoryKeys returns the lists of directories, by key.
