@@ -43,3 +43,8 @@ The reviewer also read the changed fault tests of `localcopy`. They are as stric
   They share only the idea of a credit.
 
 Not tried: a real power loss, a changed address, a five-minute outage, network or case-insensitive file systems, Windows, macOS, and a million files.
+
+## Missing paths of a list
+
+The retired path of `--files-from` that exited 3 had a second form: in an unconfirmed epoch, a listed path that was published later was "not found" too.
+A selection now resolves each missing path that it names, in the same epoch, and reports that cause. Both tests failed before. Only the first missing paths are resolved, and a retired directory is still "not found".

@@ -90,6 +90,12 @@ func (f *selectionFlags) locate(ctx context.Context, archive *client.Client, pat
 		return found, err
 	}
 	found.epoch = snapshot.Epoch()
+	if f.selector != nil {
+		f.selector.ExplainMiss = func(listedPath string) error {
+			_, err := archive.Resolve(ctx, strings.TrimPrefix(found.directory+"/"+listedPath, "/"), found.epoch.Number)
+			return found.epoch.ConvertMiss(err)
+		}
+	}
 	files, stop, isEmpty, err := peekFirst(f.selector.Walk(ctx, snapshot.Walk, found.directory))
 	found.close = stop
 	if isEmpty && f.selector != nil {
@@ -97,7 +103,8 @@ func (f *selectionFlags) locate(ctx context.Context, archive *client.Client, pat
 			break
 		}
 		if isEmptyList := f.options.Paths != nil && len(f.options.Paths) == 0; err == nil && !isEmptyList {
-			return found, errors.Join(f.selector.CheckPathsFound(), fmt.Errorf("%w: no file of %q is selected; patterns and listed paths are relative to it", client.ErrNotFound, found.directory+"/"))
+			err = fmt.Errorf("%w: no file of %q is selected; patterns and listed paths are relative to it", client.ErrNotFound, found.directory+"/")
+			return found, errors.Join(f.selector.CheckPathsFound(), found.epoch.ConvertMiss(err))
 		}
 	}
 	if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrUnconfirmed) || path == "" {

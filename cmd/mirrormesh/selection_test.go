@@ -101,6 +101,17 @@ func TestInvalidSelectionIsRefused(t *testing.T) {
 	f.run(exitNotFound, "du", "absent", "--include", "*.csv")
 }
 
+func TestRetiredListedPathIsReportedAsRetired(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.publishUnder("set", selectableFiles)
+	f.Source.Retire("personal data", "set/b.txt")
+	for _, list := range []string{"b.txt", "a.csv\nb.txt"} {
+		f.checkNoError(os.WriteFile("list", []byte(list), 0o644))
+		f.checkContains(f.run(exitRetired, "get", "set", "--files-from", "list", "-o", "copy"), "personal data")
+		f.run(exitRetired, "du", "set", "--files-from", "list")
+	}
+}
+
 func TestGetAcceptsACitationURL(t *testing.T) {
 	f := newReaderFixture(t, 1)
 	f.Publish(map[string][]byte{"set/files/a b?": []byte("old"), "blake3:name": []byte("named")})

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"testing"
 
@@ -18,11 +19,12 @@ func TestCommandsReportNoAbsenceAndDeleteNothingWithoutConfirmation(t *testing.T
 		server.CutOff()
 		server.IsIsolated.Store(true)
 	}
-	f.Publish(map[string][]byte{"survey/new": {3}})
+	f.Publish(map[string][]byte{"survey/new": {3}, "known/new": {4}})
+	f.checkNoError(os.WriteFile("list", []byte("file\nnew"), 0o644))
 	for _, arguments := range [][]string{
 		{"ls", "survey"}, {"ls", "--epoch", "3"}, {"versions", "survey/new"}, {"diff", "1", "3"}, {"export", "sha256sum", "survey"},
 		{"verify", "copy", "--as", "survey"}, {"get", "survey/old"}, {"get", "-r", "survey", "--delete", "-o", "copy"},
-		{"admin", "purge", "survey/old", "--dry-run"},
+		{"admin", "purge", "survey/old", "--dry-run"}, {"du", "known", "--files-from", "list"}, {"du", "known", "--include", "new"},
 	} {
 		f.run(exitUnavailable, arguments...)
 	}

@@ -6,6 +6,7 @@ package selection
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type Selector struct {
 	isUsedPath    map[string]*atomic.Bool
 	// retiredPaths has the paths that SkipsRetired has left out, as keys.
 	retiredPaths sync.Map
+	// ExplainMiss, if set, returns why a listed path has no file: it may be retired, or the epoch unconfirmed.
+	ExplainMiss func(listedPath string) error
 }
 
 // New returns nil if options selects everything.
@@ -200,7 +203,7 @@ func (s *Selector) ListUnusedIncludes() (patterns []string) {
 	return patterns
 }
 
-// CheckPathsFound returns an error that wraps [client.ErrNotFound] if a complete [Selector.Walk] has not found every listed path.
+// CheckPathsFound returns an error that wraps those of ExplainMiss, or else [client.ErrNotFound], if a complete [Selector.Walk] has not found every listed path.
 func (s *Selector) CheckPathsFound() error {
 	if s == nil {
 		return nil
@@ -209,7 +212,11 @@ func (s *Selector) CheckPathsFound() error {
 	slices.Sort(missing)
 	var failures []error
 	for _, listed := range missing[:min(len(missing), maxNamedCount)] {
-		err := fmt.Errorf("listed path %q: %w", listed, client.ErrNotFound)
+		var err error
+		if s.ExplainMiss != nil {
+			err = s.ExplainMiss(listed)
+		}
+		err = fmt.Errorf("listed path %q: %w", listed, cmp.Or(err, client.ErrNotFound))
 		if listed != strings.TrimSpace(listed) {
 			err = fmt.Errorf("%w; the spaces around it count as part of the path", err)
 		}
