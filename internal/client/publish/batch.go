@@ -37,8 +37,8 @@ type batchSave struct {
 	draft
 	items        []upload.Item
 	substitution *upload.Substitution
-	// checkSource, if not nil, precedes the submission.
-	checkSource func(context.Context) error
+	// prepareSubmission, if not nil, runs between the receipts and each submission. Its error ends the save.
+	prepareSubmission func(context.Context) error
 	// stamp is that of the last receipts that were collected.
 	stamp receiptStamp
 }
@@ -57,11 +57,11 @@ func explainUploadFailure(ctx context.Context, items []upload.Item, err error) e
 }
 
 // saveBatch hashes, uploads and certifies files. body has the other fields of their publication.
-func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body changeset.Publication, checkSource func(context.Context) error) (*draft, error) {
+func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body changeset.Publication, prepareSubmission func(context.Context) error) (*draft, error) {
 	if err := describeFiles(ctx, files); err != nil {
 		return nil, err
 	}
-	save := &batchSave{draft: draft{body: body}, checkSource: checkSource, substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
+	save := &batchSave{draft: draft{body: body}, prepareSubmission: prepareSubmission, substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
 	var deletions []changeset.Operation
 	save.body.Operations, save.items = slices.Grow(save.body.Operations, len(files)), make([]upload.Item, 0, len(files))
 	for _, file := range files {
@@ -160,7 +160,7 @@ func (p *publication) uploadAndCertify(ctx context.Context, save *batchSave) err
 	items := save.items
 	certify := func(receipts []changeset.AttachedReceipt) error {
 		save.stamp = save.newReceiptStamp()
-		if err := cmp.Or(checkSourceSizes(ctx, items), runCheck(ctx, save.checkSource)); err != nil {
+		if err := cmp.Or(checkSourceSizes(ctx, items), runCheck(ctx, save.prepareSubmission)); err != nil {
 			return err
 		}
 		return p.certifyPublication(ctx, &save.draft, receipts)

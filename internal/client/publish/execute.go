@@ -72,8 +72,8 @@ func saveAdditions(ctx context.Context, p *publication) error {
 		additions := selectFiles(part, func(file *plannedFile) bool {
 			return file.isPending && file.Action == model.ActionAdd && !file.isBlocked
 		})
-		return startBatches(ctx, window, additions, measureFile, func(batch []*plannedFile) error {
-			_, err := p.saveBatch(ctx, batch, changeset.Publication{}, nil)
+		return startBatches(ctx, window, additions, measureFile, func(batch []*plannedFile, gate submissionGate) error {
+			_, err := p.saveBatch(ctx, batch, changeset.Publication{}, gate)
 			return err
 		})
 	})
@@ -127,8 +127,8 @@ func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) 
 	batches := newBatcher(streamingLimits, measureFile, func(batch []*plannedFile) error { return startBatch(batch) })
 	err = p.plan(ctx, func(ctx context.Context, window *batchWindow, part []*plannedFile) error {
 		startBatch = func(batch []*plannedFile) error {
-			return window.startBatch(ctx, func() error {
-				_, err := p.saveBatch(ctx, batch, body, nil)
+			return window.startBatch(ctx, func(gate submissionGate) error {
+				_, err := p.saveBatch(ctx, batch, body, gate)
 				return err
 			})
 		}

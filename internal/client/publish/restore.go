@@ -36,7 +36,7 @@ func (s *restoredSet) addFiles(files []*plannedFile) {
 // restoreFiles starts to upload those of files, which are certified, of which the holders confirm no intact
 // copies, or all with the option Restore. Attestations lag behind a loss. A dry run only records them.
 func restoreFiles(ctx context.Context, p *publication, window *batchWindow, files []*plannedFile) error {
-	return startBatches(ctx, window, files, measureFile, func(batch []*plannedFile) (err error) {
+	return startBatches(ctx, window, files, measureFile, func(batch []*plannedFile, _ submissionGate) (err error) {
 		lost := batch
 		if !p.options.Restore {
 			lost, err = selectUnconfirmed(ctx, p, batch)

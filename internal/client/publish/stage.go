@@ -148,7 +148,7 @@ func certifyOperations(ctx context.Context, p *Publisher, stageName string, owne
 		}
 	}
 	err := runBatches(ctx, p.Timeout/4, func(ctx context.Context, window *batchWindow) error {
-		return startBatches(ctx, window, missing, measure, func(batch []changeset.Operation) error {
+		return startBatches(ctx, window, missing, measure, func(batch []changeset.Operation, _ submissionGate) error {
 			_, err := certifyStageChange(ctx, p, changeset.Publication{Operations: batch, Stage: stage.newBatchChange()}, 0)
 			return err
 		})

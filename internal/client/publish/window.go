@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 )
@@ -24,7 +25,7 @@ const (
 	// maxChangeOperationBytes leaves room in a change set for the most receipts.
 	maxChangeOperationBytes = 3 << 20
 
-	// minBatchWindow lets hashing, uploading and certifying of consecutive batches overlap.
+	// minBatchWindow is the number of batches that may always upload at once, and of those that may be submitted.
 	minBatchWindow = 4
 	// maxBatchWindow fills more than two change sets: one being certified, and the next.
 	maxBatchWindow = 16
@@ -94,55 +95,96 @@ func splitBatches[T any](items []T, limits batchLimits, measure func(T) (int, in
 	return batches
 }
 
-// batchWindow runs batches concurrently: minBatchWindow plus the successes of the last period, up to maxBatchWindow.
-// So a fast mesh gets full epochs, and on a slow one the window adds at most period to a batch's wait.
-type batchWindow struct {
-	group        *errgroup.Group
-	period       time.Duration
-	successes    chan time.Time
-	recent       []time.Time
-	runningCount int
+// adaptiveSemaphore admits minBatchWindow batches, plus one for each release in the last period. So a fast
+// step gets full epochs or links, and a slow one adds at most period to a batch's time. It is safe for concurrent use.
+type adaptiveSemaphore struct {
+	period time.Duration
+	// releases has the release times that acquireSlot has not seen.
+	releases chan time.Time
+	// lock admits one waiter at a time, in order of arrival, and guards the fields below.
+	lock      *semaphore.Weighted
+	recent    []time.Time
+	heldCount int
 }
 
-// runBatches calls produce, and waits for the batches that it starts. The first error of either cancels the context of produce.
-func runBatches(ctx context.Context, period time.Duration, produce func(context.Context, *batchWindow) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return produce(ctx, &batchWindow{group: group, period: period, successes: make(chan time.Time, maxBatchWindow)})
-	})
-	return group.Wait()
+func newAdaptiveSemaphore(period time.Duration) *adaptiveSemaphore {
+	return &adaptiveSemaphore{period: period, releases: make(chan time.Time, maxBatchWindow), lock: semaphore.NewWeighted(1)}
 }
 
-// startBatch waits for room in the window, and starts save. ctx is that of produce.
-func (w *batchWindow) startBatch(ctx context.Context, save func() error) error {
+func (s *adaptiveSemaphore) acquireSlot(ctx context.Context) error {
+	if s.lock.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer s.lock.Release(1)
 	for ctx.Err() == nil {
-		for len(w.recent) > 0 && time.Since(w.recent[0]) > w.period {
-			w.recent = w.recent[1:]
+		for len(s.recent) > 0 && time.Since(s.recent[0]) > s.period {
+			s.recent = s.recent[1:]
 		}
-		if w.runningCount < min(maxBatchWindow, minBatchWindow+len(w.recent)) {
-			w.runningCount++
-			w.group.Go(func() error {
-				err := save()
-				if err == nil {
-					w.successes <- time.Now()
-				}
-				return err
-			})
+		if s.heldCount < min(maxBatchWindow, minBatchWindow+len(s.recent)) {
+			s.heldCount++
 			return nil
 		}
 		select {
-		case successTime := <-w.successes:
-			w.recent, w.runningCount = append(w.recent, successTime), w.runningCount-1
+		case releaseTime := <-s.releases:
+			s.recent, s.heldCount = append(s.recent, releaseTime), s.heldCount-1
 		case <-ctx.Done():
 		}
 	}
 	return context.Cause(ctx)
 }
 
+func (s *adaptiveSemaphore) releaseSlot() { s.releases <- time.Now() }
+
+// batchWindow runs up to maxBatchWindow batches. Each holds a slot of uploads, and then one of submissions.
+// So no upload waits for an earlier certificate, unless the batches that have their receipts fill both.
+type batchWindow struct {
+	group                *errgroup.Group
+	uploads, submissions *adaptiveSemaphore
+}
+
+// submissionGate waits until its batch may submit a change. Later calls return at once.
+type submissionGate = func(context.Context) error
+
+// runBatches calls produce, and waits for the batches that it starts. The first error of either cancels the context of produce.
+func runBatches(ctx context.Context, period time.Duration, produce func(context.Context, *batchWindow) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxBatchWindow + 1)
+	group.Go(func() error {
+		return produce(ctx, &batchWindow{group: group, uploads: newAdaptiveSemaphore(period), submissions: newAdaptiveSemaphore(period)})
+	})
+	return group.Wait()
+}
+
+// startBatch waits for room in the window, and starts save. ctx is that of produce.
+func (w *batchWindow) startBatch(ctx context.Context, save func(submissionGate) error) error {
+	if err := w.uploads.acquireSlot(ctx); err != nil {
+		return err
+	}
+	w.group.Go(func() error {
+		held := w.uploads
+		err := save(func(ctx context.Context) error {
+			if held == w.submissions {
+				return nil
+			}
+			err := w.submissions.acquireSlot(ctx)
+			if err == nil {
+				held = w.submissions
+				w.uploads.releaseSlot()
+			}
+			return err
+		})
+		if err == nil { // A failure starts no further batch.
+			held.releaseSlot()
+		}
+		return err
+	})
+	return nil
+}
+
 // startBatches starts save for each batch of items.
-func startBatches[T any](ctx context.Context, window *batchWindow, items []T, measure func(T) (int, int64), save func([]T) error) error {
+func startBatches[T any](ctx context.Context, window *batchWindow, items []T, measure func(T) (int, int64), save func([]T, submissionGate) error) error {
 	for _, batch := range splitBatches(items, streamingLimits, measure) {
-		if err := window.startBatch(ctx, func() error { return save(batch) }); err != nil {
+		if err := window.startBatch(ctx, func(gate submissionGate) error { return save(batch, gate) }); err != nil {
 			return err
 		}
 	}

@@ -4,15 +4,16 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-func runCountedBatches(ctx context.Context, batchCount int, period time.Duration, save func(context.Context, int) error) error {
+func runCountedBatches(ctx context.Context, batchCount int, period time.Duration, save func(context.Context, int, submissionGate) error) error {
 	return runBatches(ctx, period, func(ctx context.Context, window *batchWindow) (err error) {
 		for index := 0; index < batchCount && err == nil; index++ {
-			err = window.startBatch(ctx, func() error { return save(ctx, index) })
+			err = window.startBatch(ctx, func(gate submissionGate) error { return save(ctx, index, gate) })
 		}
 		return err
 	})
@@ -25,7 +26,10 @@ func TestBatchWindowGrowsOnlyOnAFastMesh(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var mutex sync.Mutex
 			runningCount, peakCount, savedCount, mesh := 0, 0, 0, make(chan struct{}, 1)
-			err := runCountedBatches(t.Context(), batchCount, period, func(context.Context, int) error {
+			err := runCountedBatches(t.Context(), batchCount, period, func(ctx context.Context, _ int, gate submissionGate) error {
+				if err := gate(ctx); err != nil {
+					return err
+				}
 				mutex.Lock()
 				runningCount++
 				peakCount = max(peakCount, runningCount)
@@ -45,9 +49,68 @@ func TestBatchWindowGrowsOnlyOnAFastMesh(t *testing.T) {
 	}
 }
 
+func TestUploadsDoNotWaitForEarlierCertificates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const uploadTime = 5 * time.Second
+		var startedCount, submittedCount atomic.Int64
+		certified, result := make(chan struct{}), make(chan error)
+		go func() {
+			result <- runCountedBatches(t.Context(), 60, 2*uploadTime, func(ctx context.Context, _ int, gate submissionGate) error {
+				startedCount.Add(1)
+				time.Sleep(uploadTime)
+				err := errors.Join(gate(ctx), gate(ctx)) // A repeated submission keeps its slot.
+				submittedCount.Add(1)
+				<-certified
+				return err
+			})
+		}()
+		checkCounts := func(expectedStarted, expectedSubmitted int64) {
+			t.Helper()
+			if synctest.Wait(); startedCount.Load() != expectedStarted || submittedCount.Load() != expectedSubmitted {
+				t.Errorf("startedCount=%d submittedCount=%d, expected %d and %d", startedCount.Load(), submittedCount.Load(), expectedStarted, expectedSubmitted)
+			}
+		}
+		checkCounts(minBatchWindow, 0)
+		time.Sleep(time.Hour)
+		checkCounts(3*minBatchWindow, minBatchWindow) // Each release admits two uploads.
+		close(certified)
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestBatchWindowBoundsTheRunningBatches(t *testing.T) {
+	for uploadTime, expected := range map[time.Duration]int{time.Millisecond: maxBatchWindow, time.Hour: minBatchWindow + 2} {
+		synctest.Test(t, func(t *testing.T) {
+			var mutex sync.Mutex
+			runningCount, peakCount := 0, 0
+			addRunning := func(delta int) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				runningCount += delta
+				peakCount = max(peakCount, runningCount)
+			}
+			uplink := make(chan struct{}, 1)
+			err := runCountedBatches(t.Context(), 60, 10*time.Second, func(ctx context.Context, _ int, gate submissionGate) error {
+				addRunning(1)
+				defer addRunning(-1)
+				uplink <- struct{}{}
+				time.Sleep(uploadTime)
+				<-uplink
+				defer time.Sleep(time.Second)
+				return gate(ctx)
+			})
+			if err != nil || peakCount != expected {
+				t.Errorf("uploadTime=%v: err=%v peakCount=%d, expected nil and %d", uploadTime, err, peakCount, expected)
+			}
+		})
+	}
+}
+
 func TestRunBatchesReturnsTheFirstError(t *testing.T) {
 	expected := errors.New("the batch failed")
-	actual := runCountedBatches(t.Context(), 100, time.Second, func(ctx context.Context, index int) error {
+	actual := runCountedBatches(t.Context(), 100, time.Second, func(ctx context.Context, index int, _ submissionGate) error {
 		if index == 1 {
 			return expected
 		}
