@@ -282,7 +282,7 @@ func TestUploadGetsNoReceiptForObjectsThatWereLostAfterTheirCommit(t *testing.T)
 	h := newDiskHarness(t).setLayout()
 	objects := h.newObjects(60, 100)
 	upload := h.BeginUpload(h.newOffer(objects...))
-	defer upload.Close()
+	defer upload.Close(false)
 	for _, object := range objects {
 		requireError(t, upload.Receive(object, 0, bytes.NewReader(h.contents[object.ID])), nil)
 	}

@@ -108,9 +108,6 @@ func (g *ingester) newWriter(pin *objectstore.Pin) *writer {
 }
 
 func (w *writer) add(object content.Object, data io.Reader) error {
-	if w.pin != nil {
-		w.ingester.surplus.recordUpload(object.ID)
-	}
 	if err := w.batch.Add(object, data); err != nil {
 		return err
 	}

@@ -224,7 +224,6 @@ func (w *writer) addResumable(object content.Object, offset int64, body io.Reade
 	if incoming.err != nil {
 		return incoming.err
 	}
-	w.ingester.surplus.recordUpload(object.ID)
 	w.ids = append(w.ids, object.ID)
 	w.byteCount += object.Size
 	return w.commit()

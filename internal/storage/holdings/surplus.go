@@ -46,7 +46,7 @@ type surplusTable struct {
 	isStillSafe func(content.ID) bool
 	// loadedRetractionTimes holds the entries of surplusRecordName that are not in retracted yet.
 	loadedRetractionTimes map[uint32]int64
-	// uploadTimes holds the time of the last upload to each shard, for Policy.SurplusDelay.
+	// uploadTimes holds the time of the last receipt for each shard, for Policy.SurplusDelay.
 	uploadTimes map[uint32]time.Time
 }
 
@@ -84,9 +84,14 @@ func (t *surplusTable) SetReleasableShards(releasable attestation.ShardSet, isSt
 	t.evictTrigger.fire()
 }
 
-// recordUpload keeps the shard of id from eviction while auditors may still challenge a receipt for it.
-func (t *surplusTable) recordUpload(id content.ID) {
-	t.inventory.update(func(*claims) { t.uploadTimes[t.getShard(id)] = time.Now() })
+// recordReceipt keeps the shards of objects from eviction while auditors may still challenge their receipt.
+func (t *surplusTable) recordReceipt(objects []content.Object) {
+	now := time.Now()
+	t.inventory.update(func(*claims) {
+		for _, object := range objects {
+			t.uploadTimes[t.getShard(object.ID)] = now
+		}
+	})
 }
 
 // listEvictableShards returns the shards that may be evicted now and that isSelected accepts, oldest first.

@@ -79,6 +79,22 @@ func TestSurplusYieldsToAnUploadAfterTheRetractionDelay(t *testing.T) {
 	requireEqual(t, "deleted only the surplus", slices.Equal(h.listAbsent(shards[:]...), shards[0]), true)
 }
 
+func TestOnlyAReceiptKeepsASurplusShardFromEviction(t *testing.T) {
+	for _, hasReceipt := range []bool{false, true} {
+		h, shards := startWithTwoShards(t, 40, 50*4096, time.Hour)
+		offered := shards[0][0]
+		for !hasReceipt && (h.isStored(offered) || h.getShard(offered) != 0) {
+			offered = h.newObjects(1, 15*4096)[0] // It exceeds the available space.
+		}
+		_, result := h.post(h.encodeFullUpload(offered))
+		requireEqual(t, "hasReceipt", result.Receipt != nil, hasReceipt)
+		h.SetReleasableShards(attestation.NewShardSet(0), isAlwaysSafe)
+		time.Sleep(h.config.Policy.RetractionDelay)
+		_, result = h.post(h.encodeFullUpload(h.newAssignedObject(15 * 4096)))
+		requireEqual(t, "the next upload evicts the shard", result.Receipt != nil, !hasReceipt)
+	}
+}
+
 func TestSurplusThatIsNeededAgainIsKeptAndClaimedWithoutAFetch(t *testing.T) {
 	h, shards := startWithTwoShards(t, 40, 50*4096, time.Hour)
 	body, releaseTime := h.encodeFullUpload(h.newAssignedObject(15*4096)), time.Now()

@@ -104,7 +104,6 @@ func (u *Upload) AddStored(object content.Object) (isStored bool, err error) {
 	if u.isAdded[object] {
 		return true, nil
 	}
-	u.ingester.surplus.recordUpload(object.ID)
 	err = u.batch.AddStored(object)
 	if errors.Is(err, objectstore.ErrDamaged) {
 		return false, u.ingester.losses.recordLoss(object.ID, err)
@@ -122,7 +121,6 @@ func (u *Upload) Renew() bool {
 		if isPresent, _ := u.ingester.store.Has(object); !isPresent || u.ingester.store.IsAdopted(object.ID) { // The full check reports an error.
 			return false
 		}
-		u.ingester.surplus.recordUpload(object.ID)
 	}
 	return true
 }
@@ -138,8 +136,14 @@ func (u *Upload) FindOffsets(missing []uint32) map[uint32]int64 {
 // DiscardParts frees the space of all interrupted writes, also those of other uploads.
 func (u *Upload) DiscardParts() { u.ingester.suspended.abortAll() }
 
-// Close ends the upload. Its pin stays.
-func (u *Upload) Close() { u.pin.Close() }
+// Close ends the upload. Its pin stays. Only with hasReceipt does it also keep the other objects of its
+// shards: an upload that has failed for lack of space must not prevent the eviction that provides it.
+func (u *Upload) Close(hasReceipt bool) {
+	if hasReceipt {
+		u.ingester.surplus.recordReceipt(u.objects)
+	}
+	u.pin.Close()
+}
 
 // convertEOF reports the end of the body inside object as unexpected.
 func convertEOF(object content.Object, err error) error {

@@ -219,7 +219,7 @@ func (r *Receiver) startJob(id string, objectsHash signing.Hash, offer protocol.
 // storeOffer pins the objects of offer, lets receive store them, and signs a receipt if it reports none missing.
 func (r *Receiver) storeOffer(offer protocol.UploadOffer, addsNoCopy bool, receive func(*holdings.Upload) (missing []uint32, _ error)) (result protocol.UploadResult, err error) {
 	upload := r.config.Storage.BeginUpload(offer)
-	defer upload.Close()
+	defer func() { upload.Close(result.Receipt != nil) }()
 	if !addsNoCopy {
 		defer r.Offers.AddOffer(offer.Objects)()
 	}
