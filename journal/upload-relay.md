@@ -51,7 +51,7 @@ One mesh on that machine, three runs, the data sets in the order chunks, mixed, 
 
 - **Chunks gained no time.** The first four batches have their receipts at 6 s. Each batch then waits 2 to 9 s for its certificate, and the other four start only after those. The commit takes 1.5 to 3.4 s, and the wait for freshness 3.4 to 4.1 s.
   The servers together used 220 to 245 CPU-seconds, including the later copies, which is 7 s of the whole machine. A profile of the servers had no dominant cost: fetching 12%, the ledger 13%, repair 5%.
-  No physical limit forbids 10 s on separate machines. Untried: uploading all batches before the first certificate, and one larger change set.
+  No physical limit forbids 10 s on separate machines. Uploads have since got [their own window](batch-windows.md).
 - **Mixed** loses 4 to 6 s after its pushes. The holders were still repairing the chunks, which the prediction does not know. Loading every link in proportion to its rate also makes each batch wait for the slowest of 28 servers.
 - **One push** carries 130 MB/s, half of its feeder's link. I did not find the cause.
 - The run of 20 GB beside the reference load was not made.
@@ -61,7 +61,7 @@ One mesh on that machine, three runs, the data sets in the order chunks, mixed, 
 I first relayed everything above 64 KiB, and then sent batches of up to 2 MiB to all seven from their feeder, so that a paused holder costs no timeout.
 `TestPartitionsLeaveNoExtraHoldersAndBlockNoSave`, which saves 1.3 MB onto nearly full servers, then ended with six audited holders in 5 of 12 runs, against 0 of 8 with direct pushes.
 In the run that I examined, seven servers stored the file, and one did not claim it. My guess is that its shard lacked another file, which a full server does not repair.
-Batches of up to 2 MiB are therefore pushed to all seven, as before. A larger batch onto nearly full servers can probably end with fewer than seven holders in the same way.
+Batches of up to 2 MiB are therefore pushed to all seven, as before. A larger batch onto nearly full servers can end with fewer than seven holders: see [the two causes](relayed-upload-onto-full-servers.md).
 
 ## Long round trips
 
