@@ -38,7 +38,6 @@ The reviewer also read the changed fault tests of `localcopy`. They are as stric
 
 ## Not changed
 
-- A retired path in a `--files-from` list is reported as not found (exit 3), while `get` of that path exits 4.
 - The gateway's prefetcher and the snapshot's read-ahead stay separate. One pins pieces in a disk cache for many readers and follows their listings; the other holds whole files in memory for one.
   They share only the idea of a credit.
 
