@@ -35,3 +35,31 @@ Readers above 21 kB/s keep their memory, so the 49th client of a large listing g
 With three operators of which one has no server, the admins and one operator can replace the other's key. The promise also required the third.
 Voters could refuse that, but they cannot tell an operator that withholds its signature from one that has left with `server remove`, as the manual of 420af68 told it to.
 After that documented step, the promised rule [blocks governance for good](departed-operators-block-governance.md), including the runbook's remedy for a stolen key (O9). That bug is the worse one.
+
+## The fifth copy
+
+A model that wrote none of [this change](repair-under-churn.md) reviewed it. The verdicts are model-labelled.
+
+| Promise | Today | Weaker than promised? | Verdict |
+|---|---|---|---|
+| C43: at 4 holders or fewer, repair starts at once and stops at 5 | At exactly 4 it waits up to 6 minutes while a further holder has a transient outage | Yes. A file whose absent holders are gone for good has one copy less for those minutes | Kept. The order was to find out which repairs are needed, so that churn moves no data, and did not name C43. The gain is measured only in simulation |
+| B8: below 4 audited holders, repair starts within 2 minutes | The same, but a server waits 60 s after a pause of over 90 s | Only if every repairer was paused that long. The start then follows the resumption by 61 s, as it follows a restart, and can follow the loss by over 2 minutes | Kept. After a pause of 75 s, which has no wait, one of two runs made a needless copy |
+
+Runs of 13 server processes with the default policy and one file, on a loaded machine. Three of 7 holders fail first, and then a fourth is killed. The first run precedes the fixes below.
+
+| Fault | First new copy, in two runs |
+|---|---|
+| The three are killed | 2 and 5 s after the fourth |
+| The three are paused, and run for 0.3 s every 95 s | 6 and 5 s after the fourth |
+| All servers are then paused for 75 s | 2 and 2 s after the resumption |
+| All servers are then paused for 100 s | 61 and 61 s after the resumption, 161 s after the fourth |
+| No fourth is killed; one run, with the fixes | 363 s after the count fell to 4 |
+
+In the first run of the first row, the file stayed at 4 holders for the remaining 217 s. The second repairer had probably seen the new copy before the loss, and so waited.
+
+**Fixed:** the 6 minutes applied to each outage, so overlapping outages extended the wait, also those of servers that only claim the shard. They now also apply to the shard.
+**Fixed:** a retracted surplus copy was not claimed again during the wait, although it needs no transfer.
+
+The removed assertion of `TestOverloadStartsOnlyTheRepairsThatArePromised` required exactly the removed behavior. Its replacement checks both sides of the 6 minutes to 2 s, and is as strict.
+The older planner tests fail servers without a cause. With the cause `offline`, eight of them fail, each by expecting a copy that now waits. So they no longer cover offline holders at the threshold.
+`transient_test.go` does, and gained cases for changing causes, flapping holders, an unaudited fourth holder and both fixes.
