@@ -204,6 +204,9 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 }
 
+// repairStartDeadline is the promised time from a loss to the start of its repair.
+const repairStartDeadline = 2 * time.Minute
+
 // pollState is what one poll leaves for the next.
 type pollState struct {
 	assigned         *attestation.ShardSet
@@ -219,8 +222,9 @@ func (s *Service) poll(state *pollState) {
 	}
 	s.config.Holdings.SetReceiptNeeded(s.config.Holdings.IsDraining() && s.isReceiptNeeded(input.Snapshot))
 	s.plannerMutex.Lock()
-	if !state.polledAt.IsZero() && input.Now.Sub(state.polledAt) > s.config.Policy.PassLifetime {
+	if !state.polledAt.IsZero() && input.Now.Sub(state.polledAt) > max(s.config.Policy.PassLifetime, repairStartDeadline) {
 		// Every pass that the server knew has expired during its pause, so it waits for verdicts as after a start.
+		// After a shorter pause, that wait could be the only cause of a missed deadline.
 		s.planner = repair.NewPlanner(s.config.Policy, s.config.Server, input.Now)
 	}
 	state.polledAt = input.Now
