@@ -64,5 +64,5 @@ The removed assertion of `TestOverloadStartsOnlyTheRepairsThatArePromised` requi
 The older planner tests fail servers without a cause. With the cause `offline`, eight of them fail, each by expecting a copy that now waits. So they no longer cover offline holders at the threshold.
 `transient_test.go` does, and gained cases for changing causes, flapping holders, an unaudited fourth holder and both fixes.
 
-The threshold of that wait was then raised from 90 s to 2 minutes, so the run with a pause of 100 s no longer has it. A pause that still causes the wait is by itself longer than the deadline.
+The threshold of the wait after a pause was then raised from 90 s to 2 minutes, so the run with a pause of 100 s no longer has it. A pause that still causes the wait is by itself longer than the deadline.
 A test on virtual time failed before; the run on real processes was not repeated. Pauses of 90 to 120 s can again start needless copies.
