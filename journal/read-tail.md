@@ -47,7 +47,7 @@ and to 365 with 6 MiB of fetches ahead. Other options changed in those runs too.
 
 ## Real processes
 
-[Performance](../docs/development/performance.md#the-tail-60-servers-in-namespaces) has the runs on 60 servers. On the 28 servers above, the warm p99 did not improve: 417 before and 411 after, one run each on a loaded machine.
+[Another entry](data-set-round-figures.md#the-tail-60-servers-in-namespaces) has the runs on 60 servers. On the 28 servers above, the warm p99 did not improve: 417 before and 411 after, one run each on a loaded machine.
 That mesh offers 60% of its links, and `oc` has no fast server.
 
 - **The median** stays above 30. It is about 50 in the first 10 s, while clients lack manifest pages and connections, and 30 to 34 afterwards.
