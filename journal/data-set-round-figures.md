@@ -99,3 +99,17 @@ One virtual machine with 32 vCPUs, and three runs of each commit, alternating. F
 | 91df6af | HTTPS at an MTU of 1,500, a tenth of the rate, 60% new readers | Warm 106; 456, one-shot 168; 486, plain 168; 496. The peer: 210; 786, and 413; 1,082 for new readers |
 | 91df6af | The same, while the emulated handshakes slowed from 43 to 600 ms | A median of 3,648, and 37% failed |
 | a335216 | 150 separate servers are killed for 20 s | The p99 is steady 35 s after the restart |
+
+## `get -r` from `eu` on the last code
+
+Seconds on the idle machine, three alternating runs of each pair of commits. The third seed of `mixed` is slower than before, which was not diagnosed.
+
+| | `large` | `mixed` | `chunks` |
+|---|---|---|---|
+| e4dcea33, seeds 7421 to 7423 | 5.43, 4.94, 6.91 | 3.02, 3.63, 3.11 | 4.10, 4.12, 4.60 |
+| 24596597, the same seeds | 3.78, 3.35, 5.61 | 2.39, 1.74, 3.43 | 1.62, 1.40, 2.24 |
+| Unchanged: e4dcea33 | 1.28 to 1.42 | 0.39 to 0.68 | 1.04 to 1.29 |
+| Unchanged: 24596597 | 0.12 to 0.21 | 0.14 to 0.25 | 0.34 to 0.36 |
+| eef168b6, seeds 8301 to 8303 | 3.50, 3.78, 3.82 | 3.11, 1.83, 1.81 | 1.36, 1.54, 1.31 |
+
+`large` now takes 7.6 to 8.9 CPU-s and 184 to 266 MiB, against 3.3 to 4.8 CPU-s and 66 to 79 MiB.
