@@ -25,6 +25,14 @@ var escapedPathPattern = regexp.MustCompile(`^/((?:blake3|sha256):[^/]*)$`)
 // unescapePath returns the archive path of an argument that cannot be a hash reference.
 func unescapePath(argument string) string { return escapedPathPattern.ReplaceAllString(argument, "$1") }
 
+// escapePath returns the reference that names the archive path, even if that looks like a hash reference.
+func escapePath(path string) string {
+	if escapedPathPattern.MatchString("/" + path) {
+		return "/" + path
+	}
+	return path
+}
+
 // parseDirectoryArgument removes one trailing slash. The library would remove a second one, and then list
 // paths that do not start with the result.
 func parseDirectoryArgument(argument string) (string, error) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 )
@@ -110,6 +111,27 @@ func TestRetiredListedPathIsReportedAsRetired(t *testing.T) {
 		f.checkContains(f.run(exitRetired, "get", "set", "--files-from", "list", "-o", "copy"), "personal data")
 		f.run(exitRetired, "du", "set", "--files-from", "list")
 	}
+}
+
+func TestRetiredListedDirectoryIsReportedAsRetired(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.publishUnder("set", selectableFiles)
+	f.Source.Apply(changesettest.Delete(f.Source.Tree(), "set/raw/c.csv"), changesettest.Delete(f.Source.Tree(), "set/rawer/é f.csv"))
+	f.Source.Retire("personal data", "set/raw/deep/d.bin")
+	f.Publish(map[string][]byte{"set/later/file": {6}})
+	f.Source.Retire("obsolete", "set/later/file")
+	for _, list := range []string{"raw", "raw/deep/", "a.csv\nraw"} {
+		f.checkNoError(os.WriteFile("list", []byte(list), 0o644))
+		f.checkContains(f.run(exitRetired, "get", "set", "--files-from", "list", "-o", "copy"), `"set/raw/deep/d.bin" was retired in epoch 3: personal data`)
+		f.run(exitRetired, "du", "set", "--files-from", "list")
+	}
+	// In epoch 3 these are a deleted directory, a later one, and a prefix of a name.
+	for _, list := range []string{"rawer", "later", "ra"} {
+		f.checkNoError(os.WriteFile("list", []byte(list), 0o644))
+		f.run(exitNotFound, "get", "set", "--files-from", "list", "-o", "copy", "--epoch", "3")
+	}
+	f.checkNoError(os.WriteFile("list", []byte("blake3:absent"), 0o644))
+	f.run(exitNotFound, "du", "--files-from", "list")
 }
 
 func TestGetAcceptsACitationURL(t *testing.T) {
