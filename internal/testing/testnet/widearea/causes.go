@@ -1,7 +1,6 @@
 package widearea
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -97,22 +96,21 @@ func findCriticalRequests(pieces []schedule.RequestTrace) (first, last schedule.
 	return first, last
 }
 
-// writeCauses describes the slowest 1% of each kind of verifying reader, by size.
+// writeCauses describes the fastest 90% of each kind of verifying reader, and its slowest 1% by size.
 func (r *Report) writeCauses(table io.Writer) {
 	if r.scenario.IsPeer {
 		return
 	}
-	fmt.Fprint(table, "slowest 1%: mean ms\tcount")
+	fmt.Fprint(table, "causes: mean ms\tcount")
 	for _, name := range causeNames {
 		fmt.Fprint(table, "\t", name)
 	}
 	fmt.Fprintln(table)
 	for _, kind := range []readerKind{kindWarm, kindOneShot} {
-		reads := r.reads.selectSamples(func(s *sample) bool { return s.Kind == kind })
-		slices.SortFunc(reads, func(a, b *sample) int { return cmp.Compare(b.countLatency(), a.countLatency()) })
+		slowest, fastest := selectSlowest(r.reads.selectSamples(func(s *sample) bool { return s.Kind == kind }))
+		writeCauseRow(table, kind.String()+", fastest 90%", fastest)
 		for class, label := range sizeClassLabels {
-			slowest := reads[:(len(reads)+99)/100].selectSamples(func(s *sample) bool { return s.findSizeClass() == class })
-			writeCauseRow(table, kind.String()+" "+label, slowest)
+			writeCauseRow(table, " slowest 1%, "+label, slowest.selectSamples(func(s *sample) bool { return s.findSizeClass() == class }))
 		}
 	}
 }

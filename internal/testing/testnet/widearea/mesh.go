@@ -41,6 +41,8 @@ type Mesh struct {
 	// Machines starts with the coordinator, which is the only machine of an emulated mesh.
 	Machines     []Machine `json:"machines"`
 	MachineIndex int       `json:"machine_index"`
+	// Phases are those of [Up].
+	Phases []phase `json:"phases,omitempty"`
 
 	network  *testnet.Network
 	progress io.Writer
@@ -63,24 +65,35 @@ func Up(ctx context.Context, options Options, progress io.Writer) (*Mesh, error)
 		return nil, err
 	}
 	options.ArchiveName = fmt.Sprintf("wide-area-%d", publishTime.UnixMilli())
+	endPhase := beginPhase(phasePopulate)
 	m.network, err = testnet.Create(options.Options)
 	if err == nil {
-		err = durable.WriteFile(filepath.Join(m.network.Directory(), meshFileName), textfile.EncodeJSON(m), 0o644)
+		err = m.writeState()
 	}
 	if err == nil && !options.FromInit {
 		err = m.populateServers(ctx, options, publishTime)
 		m.logProgress("populated this machine in %.1f s", time.Since(publishTime).Seconds())
 	}
+	m.Phases = append(m.Phases, endPhase())
 	_, _, err = m.waitAtBarrier(ctx, "populated", populateTimeout, nil, err)
+	endPhase = beginPhase(phaseStart)
 	if err == nil && options.FromInit {
 		err = m.growArchive(ctx)
 	} else if err == nil {
 		err = m.startServers(ctx)
 	}
+	if err == nil {
+		m.Phases = append(m.Phases, endPhase())
+		err = m.writeState()
+	}
 	if err != nil && m.network != nil {
 		err = errors.Join(err, m.network.Down())
 	}
 	return m, err
+}
+
+func (m *Mesh) writeState() error {
+	return durable.WriteFile(filepath.Join(m.network.Directory(), meshFileName), textfile.EncodeJSON(m), 0o644)
 }
 
 func (m *Mesh) assignHosts(options Options) (err error) {

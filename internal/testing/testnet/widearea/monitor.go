@@ -40,8 +40,7 @@ type serverUsage struct {
 
 // machineCounters holds cumulative values of this machine.
 type machineCounters struct {
-	busySeconds, totalSeconds float64
-	ownCPUTime                time.Duration
+	ownCPUTime time.Duration
 	emulator.Counters
 }
 
@@ -57,9 +56,10 @@ func (r *run) monitorLoad(ctx context.Context, result *Result) (machineCounters,
 		polls.Go(func() { r.pollServer(ctx, &result.Servers[index]) })
 	}
 	first, firstErr := r.readCountersAt(ctx, 0)
+	endPhase := beginPhase(phaseReads)
 	last, lastErr := r.readCountersAt(ctx, r.Duration)
+	result.Phases = append(result.Phases, endPhase())
 	polls.Wait()
-	result.BusyFraction = (last.busySeconds - first.busySeconds) / (last.totalSeconds - first.totalSeconds)
 	result.OwnCPUTime = last.ownCPUTime - first.ownCPUTime
 	for index, usage := range result.Servers {
 		name := r.state.Servers[usage.Index].Name
@@ -87,18 +87,14 @@ func (r *run) readCountersAt(ctx context.Context, offset time.Duration) (counter
 	if err != nil {
 		return counters, err
 	}
-	stat, statErr := system.Stat()
 	own, ownErr := testnet.ReadUsage(os.Getpid())
-	cpu := stat.CPUTotal
-	counters.busySeconds = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	counters.totalSeconds = counters.busySeconds + cpu.Idle + cpu.Iowait
 	counters.ownCPUTime = own.CPUTime
 	if r.isEmulated() {
 		counters.Counters, err = emulator.FetchCounters(ctx, r.state)
 	} else {
 		counters.Counters, err = r.readInterfaceCounters(system)
 	}
-	return counters, errors.Join(err, statErr, ownErr)
+	return counters, errors.Join(err, ownErr)
 }
 
 // readInterfaceCounters counts packet headers, and packets that the link later drops.

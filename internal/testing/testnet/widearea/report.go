@@ -49,6 +49,7 @@ func NewReport(results []Result) (*Report, error) {
 		}
 		isSeen[result.Machine.Host] = true
 		for index := range result.Samples {
+			result.Samples[index].readerHost = result.Machine.Host
 			all = append(all, &result.Samples[index])
 		}
 	}
@@ -82,7 +83,9 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(&text, "%s: %d servers, %d machines, first read at Unix time %d\n%+v\n\n",
 		subject, len(r.coordinator.Members), len(r.results), r.coordinator.StartTime.Unix(), r.scenario)
-	for _, writeSection := range []func(io.Writer){r.writeLatencies, r.writeCauses, r.writeTimeline, r.writeMachines, r.writeTotals, r.writeDetails} {
+	for _, writeSection := range []func(io.Writer){
+		r.writeLatencies, r.writeCauses, r.writeTailMachines, r.writeTimeline, r.writeMachinePhases, r.writeMachines, r.writeTotals, r.writeDetails,
+	} {
 		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 		writeSection(table)
 		_ = table.Flush() // A strings.Builder does not fail.

@@ -40,7 +40,10 @@ func (r *Report) listServers() (servers []serverUsage) {
 }
 
 func (r *Report) writeMachines(table io.Writer) {
-	type columns struct{ machineCPU, processCPU, link, memory []float64 }
+	type columns struct {
+		machineCPU, processCPU, link, memory []float64
+		phases                               []phase
+	}
 	roles := []string{roleCoordinator, roleReader, roleSybil}
 	for _, linkMbit := range testnet.LinkClassesMbit {
 		roles = append(roles, formatServerRole(linkMbit))
@@ -48,7 +51,8 @@ func (r *Report) writeMachines(table io.Writer) {
 	rows, duration := make([]columns, len(roles)), r.scenario.Duration
 	for _, result := range r.results {
 		row := &rows[slices.Index(roles, result.Machine.Role)]
-		row.machineCPU = append(row.machineCPU, 100*result.BusyFraction)
+		reads := result.findPhase(phaseReads)
+		row.machineCPU, row.phases = append(row.machineCPU, 100*reads.computeBusyFraction()), append(row.phases, reads)
 		if len(result.Samples) > 0 {
 			row.processCPU = append(row.processCPU, 100*result.OwnCPUTime.Seconds()/duration.Seconds())
 		}
@@ -63,11 +67,11 @@ func (r *Report) writeMachines(table io.Writer) {
 			row.memory = append(row.memory, float64(server.PeakAnonymousBytes)/1e6)
 		}
 	}
-	fmt.Fprintln(table, "mean; maximum\tmachine CPU %\tprocess, % of a core\tlink use %\tpeak memory MB")
+	fmt.Fprintln(table, "mean; maximum\tmachine CPU %\tprocess, % of a core\tlink use %\tpeak memory MB\tuser kernel steal disk idle %")
 	for index, row := range rows {
 		if len(row.machineCPU)+len(row.link) > 0 {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", roles[index],
-				formatSpread(row.machineCPU), formatSpread(row.processCPU), formatSpread(row.link), formatSpread(row.memory))
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", roles[index],
+				formatSpread(row.machineCPU), formatSpread(row.processCPU), formatSpread(row.link), formatSpread(row.memory), formatFractions(row.phases))
 		}
 	}
 }

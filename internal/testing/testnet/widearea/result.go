@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
@@ -36,6 +37,8 @@ type sample struct {
 	Error        string
 	// Causes is zero for a reader without the library.
 	Causes causeTimes
+	// readerHost is set by [NewReport].
+	readerHost string
 }
 
 // Result is what one machine measured in one run.
@@ -48,9 +51,9 @@ type Result struct {
 	Servers      []serverUsage
 	// MarkedCounts holds, for each kind of reader, the answers that no freshness certificate covered.
 	MarkedCounts [kindSave]int64
-	// BusyFraction is the use of all the machine's cores. OwnCPUTime is that of the load generator.
-	BusyFraction float64
-	OwnCPUTime   time.Duration
+	Phases       []phase
+	// OwnCPUTime is that of the load generator.
+	OwnCPUTime time.Duration
 	// ReaderBytes counts what the machine's readers received.
 	ReaderBytes int64
 	Warnings    []string
@@ -154,10 +157,14 @@ func isOnTime(s *sample) bool    { return s.countLatency() <= computeDeadline(s.
 // WriteSamples writes one tab-separated row for each request.
 func (r *Report) WriteSamples(output io.Writer) error {
 	writer := bufio.NewWriter(output)
-	fmt.Fprintln(writer, "offset_us\tpath\tkind\tregion\tbyte_count\tlatency_us\tstart_delay_us\tmirror\terror")
+	fmt.Fprintln(writer, "offset_us\tpath\tkind\tregion\tbyte_count\tlatency_us\tstart_delay_us\tmirror\terror\treader\t"+strings.Join(causeNames[:], "_us\t")+"_us")
 	for _, s := range slices.Concat(r.reads, r.saves) {
-		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%q\n", s.Offset.Microseconds(), s.Path, s.Kind, testnet.RegionNames[s.Region],
-			s.ByteCount, s.Latency.Microseconds(), s.StartDelay.Microseconds(), r.describeMirror(s), s.Error)
+		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%q\t%s", s.Offset.Microseconds(), s.Path, s.Kind, testnet.RegionNames[s.Region],
+			s.ByteCount, s.Latency.Microseconds(), s.StartDelay.Microseconds(), r.describeMirror(s), s.Error, s.readerHost)
+		for _, duration := range s.Causes {
+			fmt.Fprint(writer, "\t", duration.Microseconds())
+		}
+		fmt.Fprintln(writer)
 	}
 	return writer.Flush()
 }

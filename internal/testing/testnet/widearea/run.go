@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -63,7 +64,9 @@ func (m *Mesh) Run(ctx context.Context, scenario Scenario, outputDirectory strin
 	result := Result{Scenario: scenario, Machine: m.Machines[m.MachineIndex], MachineCount: len(m.Machines) - m.absentCount}
 	err = errors.Join(os.MkdirAll(outputDirectory, 0o755), r.planLoad())
 	if !r.IsPeer {
+		endPhase := beginPhase(phaseSettle)
 		result.addWarning(r.waitUntilSettled(ctx))
+		result.Phases = append(slices.Clone(m.Phases), endPhase())
 	}
 	if _, _, err := r.waitAtBarrier(ctx, fmt.Sprint("settled ", scenario), r.SettleTimeout+arrivalTimeout, nil, err); err != nil {
 		return nil, err
