@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
@@ -76,6 +78,29 @@ func (r *run) splitLatency(region int, start, end time.Time, requests []schedule
 	}
 	advance(causeProcess, end)
 	return times
+}
+
+// describeRequests lists each request's piece and mirror; the milliseconds from start at which it began, was sent, got its header
+// and ended; the reported wait; and the KiB that it received.
+func (r *run) describeRequests(start time.Time, requests []schedule.RequestTrace) string {
+	var text strings.Builder
+	for _, request := range requests {
+		piece, mirror := strconv.FormatInt(request.PieceIndex, 10), "unknown"
+		if request.IsLookup {
+			piece = "lookup"
+		}
+		if index := r.findServerIndex(request.Mirror.URL); index >= 0 {
+			server := &r.state.Servers[index]
+			mirror = fmt.Sprintf("%s/%s/%d/%d", server.Listeners.Host, server.Region, server.LinkMbit,
+				r.faults.findKind(index, request.StartedAt.Sub(r.startTime), request.EndedAt.Sub(r.startTime)))
+		}
+		fmt.Fprint(&text, piece, " ", mirror)
+		for _, instant := range []time.Time{request.StartedAt, request.SentAt, request.RespondedAt, request.EndedAt} {
+			fmt.Fprint(&text, " ", max(-1, instant.Sub(start).Milliseconds()))
+		}
+		fmt.Fprintf(&text, " wait=%d KiB=%d fetching=%t; ", request.ReportedWait.Milliseconds(), request.ReceivedBytes>>10, request.IsFetching)
+	}
+	return text.String()
 }
 
 // findCriticalRequests returns the first request of the piece that ended last, and the one that delivered its end.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
+
+// maxDescribedCount bounds the slow reads of one group whose requests are kept.
+const maxDescribedCount = 300
 
 func (r *run) replayAll(ctx context.Context) (all []sample, err error) {
 	var mutex sync.Mutex
@@ -71,7 +75,8 @@ func (r *run) replayRequests(ctx context.Context, region int, requests []request
 	for index, request := range requests {
 		rows[index] = load.Request{Offset: request.offset, Reference: strconv.Itoa(index)}
 	}
-	causes := make([]causeTimes, len(requests))
+	causes, descriptions := make([]causeTimes, len(requests)), make([]string, len(requests))
+	var slowCount atomic.Int64
 	reader := func(ctx context.Context, row load.Request, _ io.Writer) (string, error) {
 		index, _ := strconv.Atoi(row.Reference) // It was formatted above.
 		ctx, cancel := context.WithDeadline(ctx, r.startTime.Add(row.Offset+computeTimeout(requests[index].length)))
@@ -82,6 +87,9 @@ func (r *run) replayRequests(ctx context.Context, region int, requests []request
 		if len(traces) > 0 && requests[index].kind != kindSave {
 			causes[index] = r.splitLatency(region, start, time.Now(), traces)
 			causes[index][causeProcess] += start.Sub(r.startTime.Add(row.Offset))
+			if time.Since(start) > baseDeadline && slowCount.Add(1) <= maxDescribedCount {
+				descriptions[index] = r.describeRequests(start, traces)
+			}
 		}
 		return mirrorURL, err
 	}
@@ -94,7 +102,7 @@ func (r *run) replayRequests(ctx context.Context, region int, requests []request
 			Latency:    time.Duration(record.LatencyMicroseconds) * time.Microsecond,
 			StartDelay: time.Duration(record.StartDelayMicroseconds) * time.Microsecond,
 			Error:      record.Error[:min(len(record.Error), maxErrorBytes)],
-			Causes:     causes[index], ServerNumber: 1 + r.findServerIndex(record.Mirror),
+			Causes:     causes[index], ServerNumber: 1 + r.findServerIndex(record.Mirror), Requests: descriptions[index],
 		}
 	}
 	return samples

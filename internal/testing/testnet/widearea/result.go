@@ -37,6 +37,8 @@ type sample struct {
 	Error        string
 	// Causes is zero for a reader without the library.
 	Causes causeTimes
+	// Requests describes the requests of some slow reads.
+	Requests string
 	// readerHost is set by [NewReport].
 	readerHost string
 }
@@ -157,14 +159,14 @@ func isOnTime(s *sample) bool    { return s.countLatency() <= computeDeadline(s.
 // WriteSamples writes one tab-separated row for each request.
 func (r *Report) WriteSamples(output io.Writer) error {
 	writer := bufio.NewWriter(output)
-	fmt.Fprintln(writer, "offset_us\tpath\tkind\tregion\tbyte_count\tlatency_us\tstart_delay_us\tmirror\terror\treader\t"+strings.Join(causeNames[:], "_us\t")+"_us")
+	fmt.Fprintln(writer, "offset_us\tpath\tkind\tregion\tbyte_count\tlatency_us\tstart_delay_us\tmirror\terror\treader\t"+strings.Join(causeNames[:], "_us\t")+"_us\trequests")
 	for _, s := range slices.Concat(r.reads, r.saves) {
 		fmt.Fprintf(writer, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%q\t%s", s.Offset.Microseconds(), s.Path, s.Kind, testnet.RegionNames[s.Region],
 			s.ByteCount, s.Latency.Microseconds(), s.StartDelay.Microseconds(), r.describeMirror(s), s.Error, s.readerHost)
 		for _, duration := range s.Causes {
 			fmt.Fprint(writer, "\t", duration.Microseconds())
 		}
-		fmt.Fprintln(writer)
+		fmt.Fprintf(writer, "\t%s\n", s.Requests)
 	}
 	return writer.Flush()
 }
