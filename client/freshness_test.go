@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -385,10 +386,48 @@ func TestChangeReturnsAfterTheWaitOfAQuorum(t *testing.T) {
 		if _, err := writer.NewPublisher(mesh.Source.Archive.PublisherKey).Publish(t.Context(), files, client.PublishOptions{}); err != nil {
 			t.Fatal(err)
 		}
-		if elapsed := time.Since(startedAt); (waitsQueryCount.Load() == 0) != skipsWait || (!skipsWait && elapsed < wait) || freshQueryCount.Load() > 0 {
-			t.Errorf("noWait=%t: elapsed=%v waitsQueryCount=%d freshQueryCount=%d; expected the wait of %v unless noWait, and no demand for a certificate",
+		if elapsed := time.Since(startedAt); waitsQueryCount.Load() == 0 || (!skipsWait && elapsed < wait) || freshQueryCount.Load() > 0 {
+			t.Errorf("noWait=%t: elapsed=%v waitsQueryCount=%d freshQueryCount=%d; expected a query for waits, the wait of %v unless noWait, and no demand for a certificate",
 				skipsWait, elapsed, waitsQueryCount.Load(), freshQueryCount.Load(), wait)
 		}
 		checkMarkedRead(t, writer, "added", storedText, false)
+	}
+}
+
+// Server 0 has the certificate. A quorum that includes a liar is cut off from it, and still signs the parent epoch.
+func TestNoWaitChangeDoesNotReturnWhileAQuorumDeniesIt(t *testing.T) {
+	t.Parallel()
+	mesh, _, _ := startWritableMesh(t, certifyChange)
+	parent, isolated := mesh.Source.Current().Checkpoint(), mesh.Servers[1]
+	isolated.CutOff()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var waitsQueryCount atomic.Int64
+	for _, server := range mesh.Servers {
+		serveWritable := server.GetFault()
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if query, _ := parseSmallQuery(request); !query.WithWaits {
+				serveWritable(writer, request, honest)
+				return
+			}
+			if waitsQueryCount.Add(1) > int64(2*len(mesh.Servers)) {
+				cancel()
+			}
+			http.Error(writer, "no quorum acknowledges the epoch", http.StatusServiceUnavailable)
+		})
+	}
+	writer := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL, NoWait: true})
+	_, publishErr := writer.NewPublisher(mesh.Source.Archive.PublisherKey).Publish(ctx, []client.SourceFile{newSourceFile("added", storedText)}, client.PublishOptions{})
+	if mesh.Source.Current().Header.Epoch == parent.Header.Epoch {
+		t.Fatalf("Publish = %v, and no epoch is certified", publishErr)
+	}
+
+	time.Sleep(freshness.MaxWait)
+	setFaults(mesh.Servers, pauseRequest)
+	isolated.SetFault(nil)
+	mesh.CertifiedCheckpoint.Store(&parent)
+	_, readErr := openReader(t, mesh, client.Options{ServerURL: isolated.URL}).Resolve(t.Context(), "added", 0)
+	if !errors.Is(readErr, client.ErrNotFound) || publishErr == nil {
+		t.Errorf("Publish = %v, and a later Resolve = %v; expected no success while a quorum proves ErrNotFound", publishErr, readErr)
 	}
 }

@@ -16,8 +16,23 @@ With 5, 6, 8 or 9 voters, 2f + 1 that were cut off just after their commits coul
 **Cost.** Unmarked reads now end where saves end. 5 voters tolerate 1 outage instead of 2, 6 tolerate 1 instead of 3, and 150 tolerate 49 instead of 51. Nothing changes for 3f + 1.
 Beyond that, files are still served with a mark, and a miss is a 503.
 
-**What remains.** A cut-off quorum with a liar, or with a voter that cannot store its vote, signs and does not certify. Its correct voters see exactly what they see beside a hidden
-certificate, so one of the two promises must yield. It affects only `--no-wait`.
+## A cut-off quorum denied a change of `--no-wait`
+
+A cut-off quorum with a liar, or with a voter that cannot store its vote, signs and does not certify. Its correct voters see exactly what they see beside a hidden
+certificate. `--no-wait` returned at the certificate, so that quorum proved "not found" for as long as the partition lasted.
+`TestQuorumThatDeniesAnEpochPreventsItsAcknowledgement` has that schedule with real signers. `TestNoWaitChangeDoesNotReturnWhileAQuorumDeniesIt` showed a successful `Publish`, and a verified `ErrNotFound` 4 s later.
+
+**Wrong guess:** that either hidden certificates must mark reads, or this must stay. The voters cannot tell the two cases apart, and the command can.
+
+| Option | Verdict |
+|---|---|
+| A lock ends statements after 4 s | One lying proposer marks every read. Rejected |
+| A statement names its signer's lock, and a reader marks an answer if f + 1 do | The same |
+| **`--no-wait` collects the acknowledgements, and omits only the sleep** | No new rule. The model already shows that each statement of an earlier epoch ends within the acknowledged wait, which is at most 4 s |
+
+**Cost.** One round trip to a server and one from there to a quorum, as a command without readers already has: 180 to 300 ms on the reference network, by calculation.
+If the quorum is lost just after the certificate, `--no-wait` now fails after 45 s like any command, with a message that names the epoch which has the change.
+The 4 s themselves are the flag's purpose: a certificate that exists cannot be recalled.
 
 ## One fast clock permitted a replay
 

@@ -34,8 +34,8 @@ type Options struct {
 	// while others have a certificate. It is off because each new client of a mesh without a quorum would send those requests.
 	// Set it, as the mirrormesh program does, unless the caller acts on [File.IsUnconfirmed]. See journal/regressions-of-format-4.md.
 	SearchesBeforeMark bool
-	// NoWait makes every change return at its certificate. Without it, the call waits up to 4 s longer, until no
-	// reader can get an unmarked answer from before the change. This client reads its own changes either way.
+	// NoWait makes every change return once a quorum has acknowledged its epoch. Without it, the call waits up to 4 s longer,
+	// until no reader can get an unmarked answer from before the change. This client reads its own changes either way.
 	NoWait bool
 	// IsOneCommand is for a client that makes one change and is closed. Its own reads then add no wait to that change,
 	// and may miss other commands that have returned after Open, for up to 2.5 s. It is off because a

@@ -30,7 +30,7 @@ func findCacheDirectory() string {
 
 // addNoWaitFlag adds --no-wait to a command that changes the archive.
 func addNoWaitFlag(command *cobra.Command, global *globalOptions) {
-	command.Flags().BoolVar(&global.noWait, "no-wait", false, "return at the certificate, up to 4 s before every reader sees the change")
+	command.Flags().BoolVar(&global.noWait, "no-wait", false, "return once the change is saved, up to 4 s before every reader sees the change")
 }
 
 // openClient opens the archive that the global flags name. The client remembers the newest epoch

@@ -275,16 +275,16 @@ func explainRejection(rejection error) error {
 const waitsServiceTime = time.Second
 
 // WaitUntilVisible is the last step of every command. It returns once no reader can get an unmarked answer from
-// before epoch, which c has verified. With [model.Options.NoWait] it returns at once.
+// before epoch, which c has verified. With [model.Options.NoWait] it returns at the acknowledgements, which bound
+// the time until then: without them, a quorum that is cut off from the certificate could sign an earlier epoch forever.
 func WaitUntilVisible(ctx context.Context, c *session.Client, epoch uint64) error {
-	if c.SkipsWait {
-		return nil
-	}
 	collectContext, cancel := context.WithTimeout(ctx, defaultCertifyTimeout)
 	defer cancel()
 	for retryCount := 0; ; retryCount++ {
 		wait, err := fetchWait(collectContext, c, epoch)
-		if err == nil {
+		if err == nil && c.SkipsWait {
+			return nil
+		} else if err == nil {
 			return wakeup.Sleep(ctx, wait)
 		}
 		if wakeup.Sleep(collectContext, backoff.ComputeDelay(session.FirstRetryDelay, session.MaxRetryDelay, retryCount)) == nil {

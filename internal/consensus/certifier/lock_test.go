@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/deadline"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 )
 
-// A command without the wait returns at a certificate that such a voter may never receive.
+// An interrupted command leaves a certificate that such a voter may never receive.
 func TestSoleSignerStopsDenyingTheEpochOfItsLock(t *testing.T) {
 	for voterCount := 1; voterCount <= 3; voterCount++ {
 		runMesh(t, voterCount, 1, func(m *testMesh) {
@@ -65,4 +66,34 @@ func TestVotersBelowAQuorumStopDenyingTheEpochOfTheirLock(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Voters 0, 2 and 3 have committed, and only voter 0 has the certificate. Voter 1 has not locked, and voter 2 lies.
+// The three are a quorum that signs the parent and cannot certify the epoch again. No command may return meanwhile.
+func TestQuorumThatDeniesAnEpochPreventsItsAcknowledgement(t *testing.T) {
+	runMesh(t, 4, 0, func(m *testMesh) {
+		proposer, lagging, liar, locked := m.servers[0], m.servers[1], m.servers[2], m.servers[3]
+		hidden, _ := m.source.Certify()
+		locked.Signer.OnLock(hidden.Header)
+		for _, voter := range m.servers[1:] {
+			voter.stopFollowing()
+		}
+		liar.becomeLiar(&Proof{})
+		state := m.source.Advance()
+		isDenied := func() bool {
+			time.Sleep(freshness.MaxWait)
+			statement := freshness.Statement{HeaderHash: state.Header.ParentHash, ExpiryUnixMilli: time.Now().Add(freshness.Lifetime).UnixMilli()}
+			return m.collectShares(0, statement) >= freshness.CountRequiredShares(4)
+		}
+		if _, err := proposer.CollectWaits(m.t.Context()); err == nil || !isDenied() {
+			t.Errorf("CollectWaits = %v, expected an error while a quorum signs the parent", err)
+		}
+
+		if err := lagging.ledger.Commit(state.Certificate, changeset.Set{}); err != nil {
+			t.Fatal(err)
+		}
+		if proposer.collectWait(); isDenied() {
+			t.Errorf("a quorum signs the parent %v after the acknowledgement of epoch=1", freshness.MaxWait)
+		}
+	})
 }
