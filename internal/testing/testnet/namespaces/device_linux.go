@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +16,23 @@ const (
 	// deviceQueueLength keeps the kernel from dropping packets while this process waits for a core.
 	deviceQueueLength = 1 << 14
 )
+
+// raiseProcessPriority gives every thread the highest priority, which later ones inherit. The result gives the calling
+// thread the former one. Where the system refuses either change, [Statistics.LateCount] shows the effect.
+func raiseProcessPriority() (restoreThreadPriority func()) {
+	const highestNiceValue, niceValueOffset = -20, 20
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	if err != nil {
+		return func() {}
+	}
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if threadID, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, threadID, highestNiceValue)
+		}
+	}
+	return func() { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceValueOffset-priority) }
+}
 
 // enterNamespace moves the calling thread to a new network namespace, and returns its only device.
 func enterNamespace(address netip.Addr, mtu int) (*os.File, error) {

@@ -3,6 +3,7 @@ package namespaces
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,6 +25,8 @@ type link struct {
 
 	mutex     sync.Mutex
 	busyUntil time.Time
+	// droppedCount packets have found the buffer full.
+	droppedCount atomic.Int64
 }
 
 // startLink returns a link that passes each packet to deliver when it is due, until ctx ends.
@@ -56,6 +59,7 @@ func (l *link) sendPacket(sent *packet) {
 	defer l.mutex.Unlock()
 	wait := max(l.busyUntil.Sub(sent.dueAt), 0)
 	if len(l.queue) == cap(l.queue) || (l.rateMbit > 0 && wait > max(bufferDuration, l.computeSendTime(minBufferBytes))) {
+		l.droppedCount.Add(1)
 		sent.release()
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,20 +33,24 @@ type Machine struct {
 // attachment connects a machine to the others.
 type attachment struct {
 	Machine
-	device   *os.File
-	downlink *link
+	device           *os.File
+	uplink, downlink *link
 }
 
 // network does not change once packets are forwarded.
 type network struct {
 	attachments map[netip.Addr]*attachment
 	backbones   [testnet.RegionCount][testnet.RegionCount]*link
+	// packetCount packets have been delivered, lateCount of them more than maxPacketLag after they were due.
+	packetCount, lateCount atomic.Int64
 }
 
 // Run runs the result of newCommand on each machine, and returns when all have ended. The first
 // failure cancels the context of the others. newCommand is called on a thread in the machine's
 // namespace, which lasts as long as the command. Run needs the capabilities of root.
-func Run(ctx context.Context, machines []Machine, mtu int, newCommand func(ctx context.Context, machineIndex int) *exec.Cmd) error {
+// It raises the priority of this process, so that commands that saturate the host do not delay the packets.
+func Run(ctx context.Context, machines []Machine, mtu int, newCommand func(ctx context.Context, machineIndex int) *exec.Cmd) (Statistics, error) {
+	restoreThreadPriority := raiseProcessPriority()
 	commands, ctx := errgroup.WithContext(ctx)
 	n := startNetwork(ctx, machines)
 	var attached sync.WaitGroup
@@ -62,14 +67,16 @@ func Run(ctx context.Context, machines []Machine, mtu int, newCommand func(ctx c
 			if err := errors.Join(attachErrors...); err != nil {
 				return attachErrors[index]
 			}
-			go n.forwardPackets(ctx, own)
+			go n.forwardPackets(own)
+			restoreThreadPriority() // The command inherits it.
 			if err := newCommand(ctx, index).Run(); err != nil {
 				return fmt.Errorf("machine %s: %w", machine.Address, err)
 			}
 			return nil
 		})
 	}
-	return commands.Wait()
+	err := commands.Wait()
+	return n.collectStatistics(), err
 }
 
 func startNetwork(ctx context.Context, machines []Machine) *network {
@@ -82,19 +89,25 @@ func startNetwork(ctx context.Context, machines []Machine) *network {
 		}
 	}
 	for _, machine := range machines {
-		n.attachments[machine.Address] = &attachment{Machine: machine, downlink: startLink(ctx, machine.LinkMbit, 0, func(arrived *packet) {
-			_, _ = arrived.destination.device.Write(arrived.data) // An error is a lost packet.
-			arrived.release()
-		})}
+		uplink := startLink(ctx, machine.LinkMbit, 0, func(sent *packet) {
+			n.backbones[machine.RegionIndex][sent.destination.RegionIndex].sendPacket(sent)
+		})
+		n.attachments[machine.Address] = &attachment{Machine: machine, uplink: uplink, downlink: startLink(ctx, machine.LinkMbit, 0, n.deliverPacket)}
 	}
 	return n
 }
 
+func (n *network) deliverPacket(arrived *packet) {
+	n.packetCount.Add(1)
+	if time.Since(arrived.dueAt) > maxPacketLag {
+		n.lateCount.Add(1)
+	}
+	_, _ = arrived.destination.device.Write(arrived.data) // An error is a lost packet.
+	arrived.release()
+}
+
 // forwardPackets returns when the device of source is closed.
-func (n *network) forwardPackets(ctx context.Context, source *attachment) {
-	uplink := startLink(ctx, source.LinkMbit, 0, func(sent *packet) {
-		n.backbones[source.RegionIndex][sent.destination.RegionIndex].sendPacket(sent)
-	})
+func (n *network) forwardPackets(source *attachment) {
 	buffer := make([]byte, 1<<maxPacketBits)
 	for {
 		count, err := source.device.Read(buffer)
@@ -104,7 +117,7 @@ func (n *network) forwardPackets(ctx context.Context, source *attachment) {
 		if destination := n.attachments[parseDestination(buffer[:count])]; destination != nil {
 			sent := copyPacket(buffer[:count])
 			sent.destination, sent.dueAt = destination, time.Now()
-			uplink.sendPacket(sent)
+			source.uplink.sendPacket(sent)
 		}
 	}
 }

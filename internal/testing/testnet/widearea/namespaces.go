@@ -49,7 +49,7 @@ func RunInNamespaces(ctx context.Context, machines []Machine, mtu int, meshDirec
 			emulated, names = append(emulated, machine.Machine), append(names, machine.name)
 		}
 	}
-	return namespaces.Run(ctx, emulated, mtu, func(ctx context.Context, index int) *exec.Cmd {
+	statistics, err := namespaces.Run(ctx, emulated, mtu, func(ctx context.Context, index int) *exec.Cmd {
 		command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 		if meshDirectory != "" {
 			command.Err = errors.Join(command.Err, linkCurrentThread(formatProcessPath(meshDirectory, names[index])))
@@ -60,6 +60,8 @@ func RunInNamespaces(ctx context.Context, machines []Machine, mtu int, meshDirec
 			fmt.Sprint("GOMAXPROCS=", 1+emulated[index].LinkMbit/linkMbitPerCore))
 		return command
 	})
+	fmt.Fprintln(stderr, statistics)
+	return err
 }
 
 // formatProcessPath returns the symbolic link whose ns/net is the namespace of the machine name.
