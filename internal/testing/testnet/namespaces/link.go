@@ -23,8 +23,8 @@ type link struct {
 	delay    time.Duration
 	queue    chan *packet
 
-	mutex     sync.Mutex
-	busyUntil time.Time
+	mutex                    sync.Mutex
+	busyUntil, lastArrivalAt time.Time
 	// droppedCount packets have found the buffer full.
 	droppedCount atomic.Int64
 }
@@ -57,13 +57,21 @@ func (l *link) computeSendTime(byteCount int) time.Duration {
 func (l *link) sendPacket(sent *packet) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	wait := max(l.busyUntil.Sub(sent.dueAt), 0)
+	// A packet that the emulation has delayed must not count the later ones that overtook it as a full buffer.
+	if sent.dueAt.After(l.lastArrivalAt) {
+		l.lastArrivalAt = sent.dueAt
+	}
+	wait := max(l.busyUntil.Sub(l.lastArrivalAt), 0)
 	if len(l.queue) == cap(l.queue) || (l.rateMbit > 0 && wait > max(bufferDuration, l.computeSendTime(minBufferBytes))) {
 		l.droppedCount.Add(1)
 		sent.release()
 		return
 	}
-	l.busyUntil = sent.dueAt.Add(wait + l.computeSendTime(len(sent.data)))
+	startAt := sent.dueAt
+	if l.busyUntil.After(startAt) {
+		startAt = l.busyUntil
+	}
+	l.busyUntil = startAt.Add(l.computeSendTime(len(sent.data)))
 	sent.dueAt = l.busyUntil.Add(l.delay)
 	l.queue <- sent
 }
