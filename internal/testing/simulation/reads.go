@@ -39,6 +39,10 @@ type readWorld struct {
 	sentBytes int64
 	// segmentBytes is the size of a TCP segment.
 	segmentBytes int
+	// onRead, if set, takes each finished read with its requests.
+	onRead func(readRecord, content.Object, []scheduling.RequestTrace)
+	// holders caches the ranking of each shard.
+	holders map[uint32][]scheduling.Mirror
 }
 
 // readRecord is one finished read.
@@ -55,6 +59,7 @@ type mirrorPlan struct{ region, linkMbit int }
 // newReadWorld groups each mirrorsPerOperator consecutive plans under one operator.
 func newReadWorld(seed uint64, plans []mirrorPlan, mirrorsPerOperator int) *readWorld {
 	w := &readWorld{random: rand.New(rand.NewPCG(seed, 1)), policy: membership.DefaultPolicy(), byURL: map[string]*readMirror{}, segmentBytes: 60_000}
+	w.holders = map[uint32][]scheduling.Mirror{}
 	w.readerRandom = rand.New(rand.NewPCG(seed, 3))
 	members := membershiptest.NewCustom(len(plans)/mirrorsPerOperator, len(plans), w.policy, func(founding *membership.Founding) {
 		founding.Regions = testnet.RegionNames[:]
@@ -96,11 +101,14 @@ func newReadObject(index int, size int64) content.Object {
 	return content.Object{ID: signing.HashBytes("simulated-object/1", binary.AppendVarint(nil, int64(index))), Size: size}
 }
 
-func (w *readWorld) listHolders(object content.Object) (holders []scheduling.Mirror) {
-	for _, index := range w.table.RankFirst(content.Shard(object.ID, w.policy.ShardBits), w.policy.HolderCount) {
-		holders = append(holders, w.mirrors[index].Mirror)
+func (w *readWorld) listHolders(object content.Object) []scheduling.Mirror {
+	shard := content.Shard(object.ID, w.policy.ShardBits)
+	if w.holders[shard] == nil {
+		for _, index := range w.table.RankFirst(shard, w.policy.HolderCount) {
+			w.holders[shard] = append(w.holders[shard], w.mirrors[index].Mirror)
+		}
 	}
-	return holders
+	return w.holders[shard]
 }
 
 // newFileDraw returns a function that draws from the files of the reference network, with one of

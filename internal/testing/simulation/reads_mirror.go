@@ -20,6 +20,9 @@ const (
 	payloadShare = 0.92
 	// readerBufferTime is how long bytes may wait before a reader's link until their sender slows down.
 	readerBufferTime = 50 * time.Millisecond
+	// These have the values of the real relays.
+	maxRelayFetchBytes = 256 << 10
+	maxRelayWait       = 20 * time.Millisecond
 )
 
 var errSimulated = errors.New("simulated failure")
@@ -57,10 +60,19 @@ type cacheKey struct {
 	pieceIndex int64
 }
 
-// cachedPiece is complete when waiters is nil.
+// cachedPiece is complete when filledBytes equals size. Until then waiters are called at each change.
 type cachedPiece struct {
-	size    int64
-	waiters []func(isFilled bool)
+	size, filledBytes int64
+	hasFailed         bool
+	waiters           []func()
+}
+
+func (p *cachedPiece) notifyWaiters() {
+	waiters := p.waiters
+	p.waiters = nil
+	for _, waiter := range waiters {
+		waiter()
+	}
 }
 
 func (w *readWorld) newMirror(description scheduling.Mirror, region int) *readMirror {
@@ -83,13 +95,13 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 		return
 	}
 	key, response := cacheKey{task.Object, task.PieceIndex}, request.describeResponse()
-	isHolder := task.ByteCount > 0 && slices.Contains(m.world.listHolders(content.Object{ID: task.Object}), m.Mirror)
+	isHolder := task.ByteCount > 0 && m.holdsObject(task.Object)
 	if isHolder {
 		response.DiskWait = m.disk.predictWait(key)
 	}
 	wait, isAdmitted := m.queue.Admit(now, response, attempt.MaxWait)
-	header := scheduling.Header{Load: scheduling.Load{Wait: wait, FreeRate: m.queue.FreeRate(now)}}
-	if task.ByteCount > 0 {
+	header := scheduling.Header{Load: scheduling.Load{Wait: wait, FreeRate: m.queue.FreeRate(now)}, IsRelayed: request.isRelayed}
+	if task.ByteCount > 0 && !request.isRelayed {
 		header.CopyCount = m.demand.RecordRead(now, scheduling.PieceRead{
 			Object: task.Object, PieceIndex: task.PieceIndex, ByteCount: request.size,
 			Region: attempt.Region, IsRemote: attempt.Region != m.Region, CopyCount: attempt.CopyCount, IsRefused: !isAdmitted,
@@ -107,61 +119,88 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 		request.sendResult(scheduling.Invalid)
 	case isHolder:
 		request.sendHeader(header)
-		m.disk.readPiece(key, func() { m.sendBody(request, nil) })
+		m.disk.readPiece(key, func() { m.sendBody(request) })
 	case task.ByteCount == 0:
 		request.sendHeader(header)
-		m.sendBody(request, nil)
+		m.sendBody(request)
 	default:
-		piece := m.findIncompletePiece(request)
-		header.IsFetching = piece != nil
+		request.piece = m.openPiece(*task)
+		header.IsFetching = request.piece.filledBytes < request.piece.size
 		request.sendHeader(header)
-		m.sendBody(request, piece)
+		m.sendBody(request)
 	}
 }
 
-// findIncompletePiece returns nil if the cache has the bytes of request, and otherwise fetches them.
-func (m *readMirror) findIncompletePiece(request *readRequest) *cachedPiece {
-	task := request.job.task
-	holders := m.world.listHolders(content.Object{ID: task.Object})
+// openPiece returns the cached piece of task, which it fetches if necessary.
+func (m *readMirror) openPiece(task scheduling.Task) *cachedPiece {
 	key := cacheKey{task.Object, task.PieceIndex}
-	piece, ok := m.cache.Get(key)
-	if ok && piece.waiters == nil {
-		return nil
+	if piece, ok := m.cache.Get(key); ok {
+		return piece
 	}
-	if !ok {
-		piece = &cachedPiece{size: task.ByteCount}
-		m.cache.Add(key, piece)
-		for m.cacheBytes += piece.size; m.cacheBytes > mirrorCacheBytes; {
-			_, evicted, _ := m.cache.RemoveOldest()
-			m.cacheBytes -= evicted.size
+	piece := &cachedPiece{size: task.ByteCount}
+	m.cache.Add(key, piece)
+	for m.cacheBytes += piece.size; m.cacheBytes > mirrorCacheBytes; {
+		_, evicted, _ := m.cache.RemoveOldest()
+		m.cacheBytes -= evicted.size
+	}
+	fetch := scheduling.Task{Object: task.Object, PieceIndex: task.PieceIndex, ByteCount: task.ByteCount, Waits: true}
+	job := m.filler.startJob(fetch, m.world.listHolders(content.Object{ID: task.Object}), func(isComplete bool) {
+		if piece.hasFailed = !isComplete; piece.hasFailed && m.cache.Remove(key) {
+			m.cacheBytes -= piece.size
 		}
-		task.Read = nil
-		m.filler.startJob(task, holders, func(isComplete bool) {
-			if !isComplete && m.cache.Remove(key) {
-				m.cacheBytes -= piece.size
-			}
-			for _, waiter := range piece.waiters {
-				waiter(isComplete)
-			}
-			piece.waiters = nil
-		})
+		piece.notifyWaiters()
+	})
+	job.onProgress = func(verifiedBytes int64) {
+		piece.filledBytes = max(piece.filledBytes, verifiedBytes)
+		piece.notifyWaiters()
 	}
 	return piece
 }
 
-func (m *readMirror) sendBody(request *readRequest, incomplete *cachedPiece) {
-	start := func(isFilled bool) {
-		if !isFilled {
-			request.sendResult(scheduling.Failed)
-			return
-		}
-		request.flow = m.queue.NewFlow(m.world.getTime(), request.describeResponse(), request)
-		m.requestGrant(request)
+func (m *readMirror) holdsObject(id content.ID) bool {
+	return slices.Contains(m.world.listHolders(content.Object{ID: id}), m.Mirror)
+}
+
+// offersRelay reports whether the answer to a lookup of object is followed by its bytes.
+func (m *readMirror) offersRelay(object content.Object) bool {
+	now := m.world.getTime()
+	if object.Size > scheduling.PieceSize {
+		return false
 	}
-	if incomplete == nil {
-		start(true)
-	} else {
-		incomplete.waiters = append(incomplete.waiters, start)
+	isPopular := m.demand.RecordRead(now, scheduling.PieceRead{Object: object.ID, ByteCount: object.Size, Region: m.Region}, m.LinkMbit) > 0
+	_, isAdmitted := m.queue.Admit(now, pacing.Response{SizeBytes: object.Size}, maxRelayWait)
+	return isAdmitted && (isPopular || object.Size <= maxRelayFetchBytes || m.cache.Contains(cacheKey{id: object.ID}) || m.holdsObject(object.ID))
+}
+
+func (m *readMirror) sendBody(request *readRequest) {
+	request.flow = m.queue.NewFlow(m.world.getTime(), request.describeResponse(), request)
+	m.continueBody(request)
+}
+
+// continueBody sends the granted bytes that the mirror has, and then waits for its fetch or requests a grant.
+func (m *readMirror) continueBody(request *readRequest) {
+	w, piece, availableBytes := m.world, request.piece, request.size
+	if piece != nil {
+		availableBytes = piece.filledBytes - request.attempt.Offset
+	}
+	grantedBytes := request.size - request.flow.RemainingBytes()
+	switch byteCount := min(availableBytes, grantedBytes) - request.sentBytes; {
+	case request.isClosedAtMirror || request.sentBytes == request.size:
+	case piece != nil && piece.hasFailed:
+		request.sendResult(scheduling.Failed)
+	case availableBytes <= request.sentBytes:
+		piece.waiters = append(piece.waiters, func() { m.continueBody(request) })
+	case byteCount == 0:
+		m.requestGrant(request)
+	default:
+		request.sentBytes += byteCount
+		w.sentBytes += byteCount
+		m.linkBusyUntil = max(m.linkBusyUntil, w.now) + computeLinkTime(byteCount, float64(m.LinkMbit)*bytesPerMegabit)
+		w.runAfter(max(m.linkBusyUntil, request.computeWindowTime())-w.now+request.roundTrip/2, func() { request.enterReaderLink(byteCount) })
+		if request.sentBytes < request.size {
+			backlog := request.job.reader.linkBusyUntil - w.now - readerBufferTime
+			w.runAfter(max(backlog, 0)+computeLinkTime(byteCount, request.job.reader.linkRate)/2, func() { m.continueBody(request) })
+		}
 	}
 }
 
@@ -175,18 +214,11 @@ func (m *readMirror) requestGrant(request *readRequest) {
 func (m *readMirror) sendGrants() {
 	w := m.world
 	for !m.hasGrantTimer {
-		flow, byteCount := m.queue.Grant(w.getTime())
+		flow, _ := m.queue.Grant(w.getTime())
 		if flow == nil {
 			break
 		}
-		request := flow.Owner
-		w.sentBytes += byteCount
-		m.linkBusyUntil = max(m.linkBusyUntil, w.now) + computeLinkTime(byteCount, float64(m.LinkMbit)*bytesPerMegabit)
-		w.runAfter(max(m.linkBusyUntil, request.computeWindowTime())-w.now+request.roundTrip/2, func() { request.enterReaderLink(byteCount) })
-		if flow.RemainingBytes() > 0 {
-			backlog := request.job.reader.linkBusyUntil - w.now - readerBufferTime
-			w.runAfter(max(backlog, 0)+computeLinkTime(byteCount, request.job.reader.linkRate)/2, func() { m.requestGrant(request) })
-		}
+		m.continueBody(flow.Owner)
 	}
 	if next, ok := m.queue.NextGrantTime(); ok && !m.hasGrantTimer {
 		m.hasGrantTimer = true

@@ -58,16 +58,29 @@ func (w *readWorld) newReaderWithBusyTimeout(region, linkMbit int, busyTimeout t
 func (r *reader) readFile(object content.Object, lookupMirrors []scheduling.Mirror, isOneShot bool) {
 	w := r.world
 	record := readRecord{startedAt: w.now, size: object.Size, region: r.region, isOneShot: isOneShot}
+	var traces []scheduling.RequestTrace
+	task := scheduling.Task{Waits: true}
+	if w.onRead != nil {
+		task.Trace = func(trace scheduling.RequestTrace) { traces = append(traces, trace) }
+	}
 	finish := func(isComplete bool) {
 		record.latency, record.isFailed = w.now-record.startedAt, !isComplete
 		w.records = append(w.records, record)
+		if w.onRead != nil {
+			w.onRead(record, object, traces)
+		}
 	}
 	if len(lookupMirrors) == 0 {
-		r.readPieces(object, finish)
+		r.readPieces(task, object, finish)
 		return
 	}
+	lookupTask := task
+	if relay := r.scheduler.FindRelay(w.getTime(), object.ID); relay != nil {
+		lookupTask.PreferredURL, lookupMirrors = relay.URL, append([]scheduling.Mirror{*relay}, lookupMirrors...)
+	}
+	lookupTask.MayRelay = true
 	var lookup *readJob
-	lookup = r.startJob(scheduling.Task{Waits: true}, lookupMirrors, func(isComplete bool) {
+	lookup = r.startJob(lookupTask, lookupMirrors, func(isComplete bool) {
 		if !isComplete {
 			finish(false)
 			return
@@ -79,14 +92,20 @@ func (r *reader) readFile(object content.Object, lookupMirrors []scheduling.Mirr
 		} else if count := source.demand.RecordRead(w.getTime(), scheduling.NewLookupRead(object, source.Region), source.LinkMbit); count > 0 {
 			r.scheduler.SetCopyCount(w.getTime(), object.ID, count)
 		}
-		r.readPieces(object, finish)
+		if lookup.source.offersRelay(object) {
+			task.PreferredURL = lookup.source.URL
+		}
+		r.readPieces(task, object, finish)
 	})
 }
 
-// readPieces keeps a window of readParallelism pieces.
-func (r *reader) readPieces(object content.Object, finish func(isComplete bool)) {
-	shared := &scheduling.Read{ByteCount: object.Size}
+// readPieces keeps a window of readParallelism pieces, whose jobs are copies of task.
+func (r *reader) readPieces(task scheduling.Task, object content.Object, finish func(isComplete bool)) {
+	task.Object, task.Read = object.ID, &scheduling.Read{ByteCount: object.Size}
 	holders := r.world.listHolders(object)
+	if relay := r.world.byURL[task.PreferredURL]; relay != nil {
+		holders = append([]scheduling.Mirror{relay.Mirror}, holders...)
+	}
 	pieceCount := int((object.Size-1)/scheduling.PieceSize + 1)
 	var jobs []*readJob
 	writtenCount := 0
@@ -103,9 +122,9 @@ func (r *reader) readPieces(object content.Object, finish func(isComplete bool))
 			return
 		}
 		for len(jobs) < min(pieceCount, writtenCount+readParallelism) {
-			index := int64(len(jobs))
-			byteCount := min(scheduling.PieceSize, object.Size-index*scheduling.PieceSize)
-			jobs = append(jobs, r.startJob(scheduling.Task{Object: object.ID, PieceIndex: index, ByteCount: byteCount, Read: shared, Waits: true}, holders, advance))
+			task.PieceIndex = int64(len(jobs))
+			task.ByteCount = min(scheduling.PieceSize, object.Size-task.PieceIndex*scheduling.PieceSize)
+			jobs = append(jobs, r.startJob(task, holders, advance))
 		}
 	}
 	advance(true)
@@ -118,8 +137,10 @@ type readJob struct {
 	job      *scheduling.Job
 	requests []*readRequest
 	// source has sent the last complete response.
-	source            *readMirror
-	onDone            func(isComplete bool)
+	source *readMirror
+	onDone func(isComplete bool)
+	// onProgress, if set, takes the end of each response's verified bytes.
+	onProgress        func(verifiedBytes int64)
 	isWoken, isClosed bool
 	timerAt           time.Duration
 }
@@ -198,13 +219,16 @@ func (r *reader) sendProbe(probe scheduling.Probe) {
 
 // readRequest is one attempt on its connection.
 type readRequest struct {
-	job                                 *readJob
-	attempt                             *scheduling.Attempt
-	mirror                              *readMirror
-	flow                                *pacing.Flow[*readRequest]
-	roundTrip, retryAfter, firstGrantAt time.Duration
-	size, receivedBytes, windowBytes    int64
-	isClosed, isClosedAtMirror          bool
+	job     *readJob
+	attempt *scheduling.Attempt
+	mirror  *readMirror
+	flow    *pacing.Flow[*readRequest]
+	// piece is set if the mirror answers from its cache.
+	piece                                       *cachedPiece
+	roundTrip, retryAfter, firstGrantAt         time.Duration
+	size, sentBytes, receivedBytes, windowBytes int64
+	// isRelayed means that the response follows the answer to a lookup. It starts half a round trip later than a real one.
+	isRelayed, isClosed, isClosedAtMirror bool
 }
 
 func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
@@ -212,7 +236,14 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 	request := &readRequest{job: j, attempt: attempt, mirror: w.byURL[attempt.Mirror.URL], size: cmp.Or(j.task.ByteCount-attempt.Offset, lookupBytes)}
 	request.roundTrip = testnet.GetRoundTrip(r.region, request.mirror.filler.region)
 	j.requests = append(j.requests, request)
-	send := func() { w.runAfter(request.roundTrip/2, func() { request.mirror.receiveRequest(request) }) }
+	request.isRelayed = j.task.ByteCount > 0 && len(j.requests) == 1 && attempt.Mirror.URL == j.task.PreferredURL
+	send := func() {
+		delay := request.roundTrip / 2
+		if request.isRelayed {
+			delay = 0
+		}
+		w.runAfter(delay, func() { request.mirror.receiveRequest(request) })
+	}
 	request.windowBytes = int64(initialSegmentCount * w.segmentBytes)
 	if idle := r.idleWindows[request.mirror]; len(idle) > 0 {
 		request.windowBytes, r.idleWindows[request.mirror] = idle[len(idle)-1], idle[:len(idle)-1]
@@ -232,7 +263,7 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 // computeWindowTime returns when slow start lets the granted bytes leave.
 func (q *readRequest) computeWindowTime() time.Duration {
 	q.firstGrantAt = cmp.Or(q.firstGrantAt, q.mirror.world.now)
-	return q.firstGrantAt + time.Duration(float64(q.roundTrip)*math.Log2(1+float64(q.size-q.flow.RemainingBytes())/float64(q.windowBytes)))
+	return q.firstGrantAt + time.Duration(float64(q.roundTrip)*math.Log2(1+float64(q.sentBytes)/float64(q.windowBytes)))
 }
 
 func (q *readRequest) watchStall() {
@@ -282,6 +313,9 @@ func (q *readRequest) enterReaderLink(byteCount int64) {
 	w.runAfter(r.linkBusyUntil-w.now, func() {
 		q.receivedBytes += byteCount
 		q.attempt.RecordBytes(w.getTime(), byteCount, min(q.receivedBytes, q.job.task.ByteCount))
+		if q.job.onProgress != nil {
+			q.job.onProgress(q.attempt.Offset + q.receivedBytes)
+		}
 		if q.receivedBytes == q.size {
 			q.finish(scheduling.Delivered)
 		}

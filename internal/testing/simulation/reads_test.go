@@ -26,6 +26,7 @@ type referenceLoad struct {
 	drawFile func() content.Object
 	readers  []*reader
 	// knownPages holds the manifest pages that each warm reader has cached.
+	pageCount     int
 	knownPages    map[[2]int]bool
 	seeds         []scheduling.Mirror
 	oneShotShare  float64
@@ -38,6 +39,7 @@ func newReferenceLoad(seed uint64, operatorCount int, zipfExponent float64, dura
 		readWorld: newReadWorld(seed, planReferenceMirrors(seed, operatorCount), serversPerOperator),
 		duration:  duration, knownPages: map[[2]int]bool{}, oneShotShare: 0.02,
 	}
+	l.pageCount = 6 * len(l.mirrors)
 	l.drawFile = l.newFileDraw(200*len(l.mirrors), zipfExponent)
 	for region, count := range testnet.Apportion(2*len(l.mirrors), testnet.ReaderPercents, nil) {
 		for index := range count {
@@ -72,7 +74,7 @@ func (l *referenceLoad) startRead(object content.Object) {
 		l.newReader(l.readers[index].region, referenceReaderMbit).readFile(object, l.seeds, true)
 		return
 	}
-	lookupMirrors, page := l.seeds, [2]int{index, int(content.Shard(object.ID, 30)) % (6 * len(l.mirrors))}
+	lookupMirrors, page := l.seeds, [2]int{index, int(content.Shard(object.ID, 30)) % l.pageCount}
 	if l.knownPages[page] {
 		lookupMirrors = nil
 	}
