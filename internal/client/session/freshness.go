@@ -77,6 +77,9 @@ func (k *freshnessKeeper) PrepareQuery(query protocol.Query) *PendingQuery {
 	query.Fresh, query.WithChangedPages = query.Fresh || !isCovered, c.hasCachedRoot()
 	pending := c.PrepareQuery(query, c.Checkpoint(), nil)
 	pending.isCovered = isCovered
+	if !query.Fresh && !query.Newest && len(query.Paths) == 1 {
+		pending.query.MissingPage = pending.missingPage
+	}
 	return pending
 }
 

@@ -50,6 +50,8 @@ type PendingQuery struct {
 	query      protocol.Query
 	base       certificate.Checkpoint
 	knownPages manifest.PageSet
+	// missingPage is the page at which the walk over the cache has ended, or zero.
+	missingPage signing.Hash
 	// Local is the result from the cache, or nil if a page is missing.
 	Local *View
 	// isCovered means that a certificate covered base when the query began.
@@ -61,12 +63,14 @@ type PendingQuery struct {
 
 // PrepareQuery walks as far as the cache and heldPages allow, and lists those pages as known.
 func (c *Client) PrepareQuery(query protocol.Query, base certificate.Checkpoint, heldPages manifest.PageSet) *PendingQuery {
-	query.Epoch, query.Root = base.Header.Epoch, query.SelectRoot(base.Header)
+	query.Epoch, query.Root, query.MissingPage = base.Header.Epoch, query.SelectRoot(base.Header), signing.Hash{}
 	query.KnownPages = slices.Collect(maps.Keys(heldPages))
 	pending := &PendingQuery{base: base, Plan: AskPlan{IsSmall: len(query.Paths) == 1 || query.Digest != nil}}
 	trace, err := query.Walk(manifest.Tree{Root: query.Root, Source: layeredSource{heldPages, c.Pages}})
 	if err == nil && query.Digest == nil {
 		pending.Local = &View{Header: base.Header, Trace: trace}
+	} else if missing, ok := errors.AsType[*manifest.MissingPageError](err); ok {
+		pending.missingPage = missing.Hash
 	}
 	pending.knownPages = trace.Pages
 	// A lookup by hash cannot tell which pages it needs, except for the root.

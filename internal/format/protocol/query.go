@@ -88,6 +88,9 @@ type Query struct {
 	WithWaits bool `cbor:"23,keyasint,omitempty"`
 	// WithChangedPages adds the result of [FindChangedPages] to an answer under another manifest root than Root.
 	WithChangedPages bool `cbor:"24,keyasint,omitempty"`
+	// MissingPage is the first page that the client lacks in the lookup of the only path. A server that is
+	// behind Epoch starts its walk there, since recent epochs have seldom changed that subtree.
+	MissingPage signing.Hash `cbor:"27,keyasint,omitzero"`
 }
 
 // Digest names a file by its BLAKE3 hash, or by its SHA-256 hash if IsSHA256 is set.

@@ -37,6 +37,7 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	if err != nil {
 		return nil, &statusError{http.StatusBadRequest, err}
 	}
+	query = pinToMissingPage(query, h.config.Ledger)
 	if err := h.catchUpWithClient(ctx, query.Epoch); err != nil {
 		return nil, err
 	}
@@ -101,6 +102,20 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 		answer.Routing.Relay = h.offerRelay(trace)
 	}
 	return answer, nil
+}
+
+// pinToMissingPage returns a pinned query of the subtree at query.MissingPage if source is behind query.Epoch,
+// and has a live file in that subtree. Its answer waits for no import. Any other query is returned unchanged.
+func pinToMissingPage(query protocol.Query, source *ledger.Ledger) protocol.Query {
+	if query.Epoch <= source.Current().Header.Epoch || len(query.Paths) != 1 {
+		return query
+	}
+	pinned := protocol.Query{Root: query.MissingPage, Pinned: true, Paths: query.Paths, AsOf: query.AsOf, WithMirrors: query.WithMirrors}
+	trace, err := pinned.Walk(manifest.Tree{Root: pinned.Root, Source: source.Pages()})
+	if err != nil || trace.Entries[0].Path == "" || !trace.Entries[0].IsLive() {
+		return query
+	}
+	return pinned
 }
 
 // buildChain returns the chain from afterEpoch towards state. A long one counts as a large request,

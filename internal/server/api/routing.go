@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
-// spareCacheCount further caches of a small file are named, in case some are down.
+// spareCacheCount further caches of a file are named, in case some are down. With more pieces, those of the others serve as spares.
 const spareCacheCount = 2
 
 // regionCaches holds the caches of each region, as of snapshot.
@@ -37,14 +38,7 @@ func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
 		if h.config.MeasureDistances != nil {
 			routing.Distances = h.config.MeasureDistances(caches)
 		}
-		cacheCount := routing.CopyCount + spareCacheCount
-		if object.Size > schedule.PieceSize {
-			cacheCount = schedule.MaxCacheCount
-		}
-		for cache := range schedule.RankCaches(caches[link.Region], object.ID, 0) {
-			if len(routing.Caches) == cacheCount {
-				break
-			}
+		for _, cache := range selectPieceCaches(caches[link.Region], object, routing.CopyCount) {
 			routing.Caches = append(routing.Caches, h.describeMirror(snapshot, snapshot.Find(cache.ID)))
 		}
 	} else if len(trace.Entries) == 1 && trace.Entries[0].IsLive() {
@@ -52,6 +46,26 @@ func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
 		routing.CopyCount = h.demand.RecordRead(time.Now(), schedule.NewLookupRead(object, link.Region), link.LinkMbit)
 	}
 	answer.SetRouting(routing)
+}
+
+// selectPieceCaches returns those of caches that rank among the first copyCount, and at least first, for a piece
+// of object. A reader that ranks only these makes the same choices as one that knows all.
+func selectPieceCaches(caches []schedule.Mirror, object content.Object, copyCount int) (selected []*schedule.Mirror) {
+	pieceCount := max((object.Size+schedule.PieceSize-1)/schedule.PieceSize, 1)
+	rankCount := max(copyCount, 1) + spareCacheCount/int(pieceCount)
+	isSelected := map[*schedule.Mirror]bool{}
+	for pieceIndex := range min(pieceCount, schedule.MaxCacheCount) {
+		rank := 0
+		for cache := range schedule.RankCaches(caches, object.ID, pieceIndex) {
+			if !isSelected[cache] {
+				isSelected[cache], selected = true, append(selected, cache)
+			}
+			if rank++; rank == rankCount || len(selected) == len(caches) {
+				break
+			}
+		}
+	}
+	return selected
 }
 
 // offerRelay returns nil unless trace has found one live file of one piece, and this server is verified.
