@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 )
 
 // Listing is the files of one directory in one epoch.
@@ -51,18 +52,10 @@ func (l Listing) writeLines(output io.Writer, formatLine func(client.File) (stri
 	return writer.Flush()
 }
 
-var checksumEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
-
 // WriteChecksums writes the format that `sha256sum -c` reads.
 func (l Listing) WriteChecksums(output io.Writer) error {
 	return l.writeLines(output, func(file client.File) (string, error) {
-		if file.Path == "-" {
-			file.Path = "./-" // sha256sum reads standard input for "-".
-		}
-		if escaped := checksumEscaper.Replace(file.Path); escaped != file.Path {
-			return fmt.Sprintf(`\%s  %s`, file.SHA256, escaped), nil
-		}
-		return fmt.Sprintf("%s  %s", file.SHA256, file.Path), nil
+		return textfile.FormatChecksumLine(file.SHA256, file.Path), nil
 	})
 }
 

@@ -7,6 +7,7 @@
 //	objects      /v1/objects and /v1/query, for verifying clients
 //	plain        one file for curl, a browser or an S3 client
 //	listing      HTML listings
+//	zipstream    a directory as one ZIP
 //	s3           the S3 API
 //	metalink     /metalink
 //	statusrelay  the other /v1/ routes on a reader's machine
@@ -36,6 +37,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/s3"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/zipstream"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -116,7 +118,7 @@ func New(config Config) (*Gateway, error) {
 
 func listRoutes(verifying *objects.Handler, files *plain.Files) []httpserver.Route {
 	listings := listing.New(files.Catalog)
-	paths := &pathRouter{files: files, listings: listings, s3: &s3.Handler{Files: files, Listings: listings}}
+	paths := &pathRouter{files: files, listings: listings, s3: &s3.Handler{Files: files, Listings: listings}, zips: zipstream.New(files.Catalog, files.Reader, files.Selector)}
 	root := newPlainRoute("/files", paths.serveLatestRoot)
 	root.IsExact = true
 	return []httpserver.Route{

@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/s3"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/zipstream"
 )
 
 // pathRouter chooses between a file, a listing and S3, which share their URLs.
@@ -16,6 +17,7 @@ type pathRouter struct {
 	files    *plain.Files
 	listings *listing.Handler
 	s3       *s3.Handler
+	zips     *zipstream.Handler
 }
 
 // serveLatestPath serves /files/PATH, which ?epoch=N may pin.
@@ -27,7 +29,7 @@ func (h *pathRouter) serveLatestPath(r *plain.Request, rest string) error {
 	return h.servePath(r, rest, epoch)
 }
 
-// servePinnedPath serves /epochs/N/files/PATH.
+// servePinnedPath serves /epochs/N/files/PATH and /epochs/N/zip/DIRECTORY.
 func (h *pathRouter) servePinnedPath(r *plain.Request, rest string) error {
 	epochText, rest, _ := strings.Cut(rest, "/")
 	epoch, err := plain.ParseEpoch(epochText)
@@ -37,12 +39,19 @@ func (h *pathRouter) servePinnedPath(r *plain.Request, rest string) error {
 	if rest == "files" {
 		return h.serveRoot(r, epoch)
 	}
+	if rawPath, isZIP := strings.CutPrefix(rest+"/", "zip/"); isZIP {
+		directory, err := plain.CleanPath(rawPath)
+		if err != nil {
+			return err
+		}
+		return h.listings.RunInEpoch(r, epoch, func(epoch uint64, _ bool) error { return h.zips.Serve(r, directory, epoch) })
+	}
 	rest, ok := strings.CutPrefix(rest, "files/")
 	if !ok && r.IsS3Client {
 		return s3.ServeService(r, "/"+rest)
 	}
 	if !ok {
-		return fmt.Errorf("%w: the form of a pinned URL is /epochs/N/files/PATH", lookup.ErrNotFound)
+		return fmt.Errorf("%w: the form of a pinned URL is /epochs/N/files/PATH or /epochs/N/zip/DIRECTORY", lookup.ErrNotFound)
 	}
 	return h.servePath(r, rest, epoch)
 }

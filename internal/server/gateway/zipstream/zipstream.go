@@ -1,0 +1,107 @@
+// Package zipstream sends a directory of one epoch as an uncompressed ZIP with a checksum list.
+//
+// Invariant: a body is the whole archive, or a prefix of it that is shorter than its Content-Length and
+// that no ZIP reader opens. archive/zip is not used: it cannot predict its length, and keeps every header in memory.
+package zipstream
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
+)
+
+const (
+	// readAheadBytes is shared by all archives. Without a share, an archive reads one file at a time.
+	readAheadBytes = 64 << 20
+	// maxMeasureCount bounds the directories that are measured at once. Other requests wait.
+	maxMeasureCount = 4
+)
+
+// Reader supplies verified bytes. verified.Reader implements it.
+type Reader interface {
+	CopyRange(ctx context.Context, file lookup.File, selected content.Span, output io.Writer) error
+	CheckBlocked(file lookup.File) error
+	CheckWithdrawn(file lookup.File) error
+}
+
+// Handler is safe for concurrent use.
+type Handler struct {
+	catalog              lookup.Catalog
+	reader               Reader
+	selector             plain.MirrorSelector
+	memory, measurements *semaphore.Weighted
+}
+
+// New returns a Handler. If selector is not nil, it redirects each download to a mirror.
+func New(catalog lookup.Catalog, reader Reader, selector plain.MirrorSelector) *Handler {
+	return &Handler{catalog, reader, selector, semaphore.NewWeighted(readAheadBytes), semaphore.NewWeighted(maxMeasureCount)}
+}
+
+// Serve sends directory, a clean path, as of epoch, which is certified.
+func (h *Handler) Serve(r *plain.Request, directory string, epoch uint64) error {
+	zipped := &archive{catalog: h.catalog, reader: h.reader, directory: directory, epoch: epoch}
+	if err := h.measurements.Acquire(r.Context, 1); err != nil {
+		return err
+	}
+	err := zipped.measure(r.Context)
+	h.measurements.Release(1)
+	if err != nil {
+		return err
+	}
+	if h.selector != nil && !r.IsHead {
+		return h.redirectToMirror(r, zipped)
+	}
+	if err := r.Admit(bandwidth.Response{Class: pacing.Plain, SizeBytes: zipped.byteCount, IsFile: true}); err != nil {
+		return err
+	}
+	hasBegun := false
+	body := &httpserver.DeferredBody{Request: r.Request, WriteHeader: func() {
+		hasBegun = true
+		r.AddContentType("application/zip")
+		r.AddHeader("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fmt.Sprintf("%s-epoch-%d.zip", zipped.getRootName(), epoch)}))
+		r.AddHeader("Accept-Ranges", "none")
+		r.AddHeader("Cache-Control", "no-store, no-transform")
+		r.WriteHeader(http.StatusOK, zipped.byteCount)
+	}}
+	if r.IsHead {
+		body.Begin()
+		return nil
+	}
+	if err := r.Socket.ChargeResponse(int(zipped.fileCount) * 4); err != nil { // The CRCs.
+		return err
+	}
+	buffered := bufio.NewWriterSize(body, limits.SmallResponseBytes)
+	if err = zipped.write(r.Context, h.memory, buffered); err == nil {
+		err = buffered.Flush()
+	} else if hasBegun {
+		_ = buffered.Flush() // It may hold the last truncationField. The body stays short in any case.
+	}
+	return body.Finish(err)
+}
+
+// redirectToMirror selects by the directory's name, so that few mirrors of a region cache its files.
+func (h *Handler) redirectToMirror(r *plain.Request, zipped *archive) error {
+	object := content.Object{ID: content.DescribeBytes([]byte(zipped.directory)).ID, Size: zipped.byteCount}
+	baseURL, err := h.selector.SelectMirror(object, zipped.epoch, r.FindClientAddress().Addr().Unmap(), r.IsHTTPS())
+	if err != nil {
+		return err
+	}
+	r.AddHeader("Location", baseURL+httpwire.EscapePath(r.Path))
+	r.AddHeader("Cache-Control", "no-store")
+	r.WriteHeader(http.StatusFound, 0)
+	return nil
+}
