@@ -24,6 +24,9 @@ const (
 	// A first estimate needs confirmationCount saturated samples in a row. A burst of inbound bytes, or a
 	// pause of the process, looks like saturation for a shorter time.
 	confirmationCount = 4
+	// A saturated sample below minSaturatedShare of the estimate contradicts it: the delay has another cause, or the link has
+	// changed. maxContradictionCount of them end the estimate, so that a lower one comes only from samples without pacing.
+	minSaturatedShare, maxContradictionCount = 0.75, 2
 	// The peak rate is the highest mean of meanSampleCount consecutive samples among the last historySampleCount.
 	meanSampleCount, historySampleCount = 4, 16
 	// minCapacity, in bytes per second, keeps an outage from stopping all responses afterwards.
@@ -75,6 +78,8 @@ type Estimator struct {
 	saturatedAt    time.Time
 	isDraining     bool
 	saturatedCount int
+	// contradictionCount samples have contradicted the estimate since one confirmed it.
+	contradictionCount int
 	// unsaturatedCount samples have followed the last saturated one or probe.
 	unsaturatedCount int
 	// gain is 0 unless the current sample is a probe.
@@ -98,7 +103,16 @@ func (e *Estimator) Observe(now time.Time, sample Sample, isSaturated bool) {
 		e.saturatedCount = 0
 	}
 	isSaturated = isSaturated && (e.Rate(now) > 0 || e.saturatedCount >= confirmationCount)
+	// A queue on the server's own link keeps that link at its capacity, however slowly the server paces.
+	if isSaturated && e.Rate(now) > 0 && sample.DeliveredBytesPerSecond < minSaturatedShare*e.capacity {
+		e.contradictionCount++
+		if e.contradictionCount >= maxContradictionCount {
+			*e = Estimator{history: e.history}
+		}
+		return
+	}
 	if isSaturated {
+		e.contradictionCount = 0
 		capacity := max(sample.DeliveredBytesPerSecond, minCapacity)
 		if e.isDraining {
 			// Acknowledgements arrive in bursts while lost packets are recovered.

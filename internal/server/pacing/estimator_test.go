@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -153,5 +154,31 @@ func TestEstimateFollowsALinkThatBecomesSlower(t *testing.T) {
 	}
 	if actual := estimator.Rate(now); actual == 0 || actual > slowCapacity {
 		t.Errorf("Rate = %d after 6 s, expected an estimate of at most slowCapacity=%.0f", actual, slowCapacity)
+	}
+}
+
+// The path, or a lack of CPU time, delays every packet by 0.5 s. Readers move to other servers while this one has a queue.
+func TestDelayThatPacingDoesNotRemoveKeepsTheRate(t *testing.T) {
+	const fullDemand, pathDelaySeconds = 20e6, 0.5
+	var estimator Estimator
+	random := rand.New(rand.NewPCG(1, 1))
+	now, queuedBytes, deliveredBytes := time.Unix(1000, 0), 0.0, 0.0
+	for range 60 * samplesPerSecond {
+		rate := float64(estimator.Rate(now))
+		if rate == 0 {
+			rate = 3 * fullDemand
+		}
+		if queuedBytes < rate/samplesPerSecond {
+			queuedBytes += fullDemand / samplesPerSecond
+		}
+		delivered := min(rate*(0.5+random.Float64()/2), queuedBytes*samplesPerSecond)
+		queuedBytes -= delivered / samplesPerSecond
+		deliveredBytes += delivered / samplesPerSecond
+		now = now.Add(time.Second / samplesPerSecond)
+		sample := Sample{DeliveredBytesPerSecond: delivered, BacklogBytes: int64(delivered * pathDelaySeconds)}
+		estimator.Observe(now, sample, estimator.IsBacklogged(now, sample))
+	}
+	if share := deliveredBytes / (60 * fullDemand); share < 0.8 {
+		t.Errorf("share=%.3f of the demand was delivered, expected at least 0.8", share)
 	}
 }
