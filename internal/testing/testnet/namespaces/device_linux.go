@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,7 +36,7 @@ func raiseProcessPriority() (restoreThreadPriority func()) {
 }
 
 // enterNamespace moves the calling thread to a new network namespace, and returns its only device.
-func enterNamespace(address netip.Addr, mtu int) (*os.File, error) {
+func enterNamespace(address netip.Addr, mtu int) (*device, error) {
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		return nil, fmt.Errorf("create a network namespace, which needs root: %w", err)
 	}
@@ -47,7 +48,59 @@ func enterNamespace(address netip.Addr, mtu int) (*os.File, error) {
 		_ = unix.Close(descriptor)
 		return nil, fmt.Errorf("configure the device: address=%s mtu=%d: %w", address, mtu, err)
 	}
-	return os.NewFile(uintptr(descriptor), devicePath), nil
+	return &device{descriptor}, nil
+}
+
+// device is a TUN device that never blocks.
+type device struct{ descriptor int }
+
+// read returns the length of the next packet, or 0 if there is none.
+func (d *device) read(buffer []byte) int {
+	count, _ := unix.Read(d.descriptor, buffer)
+	return max(count, 0)
+}
+
+// write loses the packet after an error.
+func (d *device) write(data []byte) { _, _ = unix.Write(d.descriptor, data) }
+
+// close accepts a nil d.
+func (d *device) close() {
+	if d != nil {
+		_ = unix.Close(d.descriptor) // It has no buffered data.
+	}
+}
+
+// poller finds the devices that have packets.
+type poller struct {
+	descriptors []unix.PollFd
+	indexes     []int
+}
+
+func newPoller(sources []*attachment) *poller {
+	p := new(poller)
+	for _, source := range sources {
+		p.descriptors = append(p.descriptors, unix.PollFd{Fd: int32(source.device.descriptor), Events: unix.POLLIN})
+	}
+	return p
+}
+
+// wait returns the indexes of the readable sources, which are valid until the next call. It may return none before timeout.
+func (p *poller) wait(timeout time.Duration) []int {
+	p.indexes = p.indexes[:0]
+	_, _ = unix.Ppoll(p.descriptors, new(unix.NsecToTimespec(int64(max(timeout, 0)))), nil)
+	for index, descriptor := range p.descriptors {
+		if descriptor.Revents&unix.POLLIN != 0 {
+			p.indexes = append(p.indexes, index)
+		}
+	}
+	return p.indexes
+}
+
+// sleepThread is [time.Sleep] without Go's scheduler, whose timers have a resolution of 1 ms and wake other threads.
+func sleepThread(duration time.Duration) {
+	if duration > 0 {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(duration))), nil) // A signal only shortens one tick.
+	}
 }
 
 func configureDevice(device int, address netip.Addr, mtu int) error {

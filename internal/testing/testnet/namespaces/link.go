@@ -1,49 +1,20 @@
 package namespaces
 
-import (
-	"context"
-	"sync"
-	"sync/atomic"
-	"time"
-)
+import "time"
 
+// A link's buffer holds bufferDuration of its rate, and at least minBufferBytes.
 const (
-	// A link's buffer holds bufferDuration of its rate, and at least minBufferBytes.
 	bufferDuration = 25 * time.Millisecond
 	minBufferBytes = 512 << 10
-	maxQueuedCount = 1 << 16
-	// timerSlack is how early a packet may leave a link. It saves a timer for each packet.
-	timerSlack = 250 * time.Microsecond
 )
 
-// link is one direction of a connection, with a drop-tail buffer. Packets stay in order.
+// link is one direction of a machine's connection, with a drop-tail buffer. Packets stay in order.
 type link struct {
-	// rateMbit is 0 for a link with only a delay.
-	rateMbit int
-	delay    time.Duration
-	queue    chan *packet
-
-	mutex                    sync.Mutex
-	busyUntil, lastArrivalAt time.Time
+	// rateMbit is 0 for a link without a limit.
+	rateMbit                 int
+	busyUntil, lastArrivalAt time.Duration
 	// droppedCount packets have found the buffer full.
-	droppedCount atomic.Int64
-}
-
-// startLink returns a link that passes each packet to deliver when it is due, until ctx ends.
-func startLink(ctx context.Context, rateMbit int, delay time.Duration, deliver func(*packet)) *link {
-	l := &link{rateMbit: rateMbit, delay: delay, queue: make(chan *packet, maxQueuedCount)}
-	go func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case next := <-l.queue:
-				time.Sleep(time.Until(next.dueAt) - timerSlack)
-				deliver(next)
-			}
-		}
-	}()
-	return l
+	droppedCount int64
 }
 
 func (l *link) computeSendTime(byteCount int) time.Duration {
@@ -53,25 +24,16 @@ func (l *link) computeSendTime(byteCount int) time.Duration {
 	return time.Duration(byteCount) * 8 * time.Microsecond / time.Duration(l.rateMbit)
 }
 
-// sendPacket queues or drops sent, which arrives at sent.dueAt.
-func (l *link) sendPacket(sent *packet) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+// admitPacket moves sent.dueAt from its arrival to its departure. It reports false, and releases sent, if the buffer is full.
+func (l *link) admitPacket(sent *packet) bool {
 	// A packet that the emulation has delayed must not count the later ones that overtook it as a full buffer.
-	if sent.dueAt.After(l.lastArrivalAt) {
-		l.lastArrivalAt = sent.dueAt
-	}
-	wait := max(l.busyUntil.Sub(l.lastArrivalAt), 0)
-	if len(l.queue) == cap(l.queue) || (l.rateMbit > 0 && wait > max(bufferDuration, l.computeSendTime(minBufferBytes))) {
-		l.droppedCount.Add(1)
+	l.lastArrivalAt = max(l.lastArrivalAt, sent.dueAt)
+	if l.busyUntil-l.lastArrivalAt > max(bufferDuration, l.computeSendTime(minBufferBytes)) {
+		l.droppedCount++
 		sent.release()
-		return
+		return false
 	}
-	startAt := sent.dueAt
-	if l.busyUntil.After(startAt) {
-		startAt = l.busyUntil
-	}
-	l.busyUntil = startAt.Add(l.computeSendTime(len(sent.data)))
-	sent.dueAt = l.busyUntil.Add(l.delay)
-	l.queue <- sent
+	l.busyUntil = max(l.busyUntil, sent.dueAt) + l.computeSendTime(len(sent.data))
+	sent.dueAt = l.busyUntil
+	return true
 }

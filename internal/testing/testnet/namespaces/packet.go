@@ -11,30 +11,37 @@ const (
 	// offloadHeaderBytes precede each packet. With them, up to 64 KiB of TCP segments are one packet here.
 	offloadHeaderBytes = 10
 	ipv4HeaderBytes    = 20
-	maxPacketBits      = 17
+	maxPacketBytes     = offloadHeaderBytes + 1<<16
+	// maxCopiedBytes is the size up to which a packet moves to a smaller buffer than the one that it was read into.
+	maxCopiedBytes = 8 << 10
 )
 
-// packetPools is indexed by the binary logarithm of a packet's capacity.
-var packetPools [maxPacketBits + 1]sync.Pool
+// packetPools is indexed by the result of getSizeClass.
+var packetPools [18]sync.Pool
 
 type packet struct {
 	data        []byte
 	destination *attachment
-	// dueAt is when it leaves its current link.
-	dueAt time.Time
+	// dueAt is its arrival at the link of destination, or with hasPassedDownlink its delivery.
+	dueAt             time.Duration
+	hasPassedDownlink bool
+	// sequence orders the packets that are due at the same time.
+	sequence uint64
 }
 
-func copyPacket(data []byte) *packet {
-	sizeClass := bits.Len(uint(len(data) - 1))
-	copied, ok := packetPools[sizeClass].Get().(*packet)
+func getSizeClass(byteCount int) int { return bits.Len(uint(byteCount - 1)) }
+
+func acquirePacket(byteCount int) *packet {
+	sizeClass := getSizeClass(byteCount)
+	acquired, ok := packetPools[sizeClass].Get().(*packet)
 	if !ok {
-		copied = &packet{data: make([]byte, 1<<sizeClass)}
+		return &packet{data: make([]byte, byteCount, min(1<<sizeClass, maxPacketBytes))}
 	}
-	copied.data = append(copied.data[:0], data...)
-	return copied
+	*acquired = packet{data: acquired.data[:byteCount]}
+	return acquired
 }
 
-func (p *packet) release() { packetPools[bits.Len(uint(cap(p.data)-1))].Put(p) }
+func (p *packet) release() { packetPools[getSizeClass(cap(p.data))].Put(p) }
 
 // parseDestination returns the zero address unless data is an IPv4 packet.
 func parseDestination(data []byte) netip.Addr {
@@ -43,4 +50,21 @@ func parseDestination(data []byte) netip.Addr {
 		return netip.Addr{}
 	}
 	return netip.AddrFrom4([4]byte(data[end-4 : end]))
+}
+
+// packetHeap implements [heap.Interface]. The first packet is the next that is due.
+type packetHeap []*packet
+
+func (h packetHeap) Len() int      { return len(h) }
+func (h packetHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *packetHeap) Push(p any)   { *h = append(*h, p.(*packet)) }
+
+func (h packetHeap) Less(i, j int) bool {
+	return h[i].dueAt < h[j].dueAt || (h[i].dueAt == h[j].dueAt && h[i].sequence < h[j].sequence)
+}
+
+func (h *packetHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
 }

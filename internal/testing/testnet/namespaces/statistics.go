@@ -22,11 +22,15 @@ func (s Statistics) String() string {
 		s.PacketCount, computePercent(s.LateCount), maxPacketLag, computePercent(s.UplinkDropCount), computePercent(s.DownlinkDropCount))
 }
 
-func (n *network) collectStatistics() Statistics {
-	statistics := Statistics{PacketCount: n.packetCount.Load(), LateCount: n.lateCount.Load()}
-	for _, attached := range n.attachments {
-		statistics.UplinkDropCount += attached.uplink.droppedCount.Load()
-		statistics.DownlinkDropCount += attached.downlink.droppedCount.Load()
+// collectStatistics requires forwarders that have stopped.
+func collectStatistics(forwarders []*forwarder) (statistics Statistics) {
+	for _, stopped := range forwarders {
+		statistics.PacketCount += stopped.packetCount
+		statistics.LateCount += stopped.lateCount
+		for _, attached := range stopped.sources {
+			statistics.UplinkDropCount += attached.uplink.droppedCount
+			statistics.DownlinkDropCount += attached.downlink.droppedCount
+		}
 	}
 	return statistics
 }
