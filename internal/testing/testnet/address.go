@@ -52,19 +52,20 @@ func (l Listeners) advertise(listenAddress string) string {
 	return net.JoinHostPort(l.Host, strconv.Itoa(port+l.PortOffset))
 }
 
-// assignHostListeners spreads serverCount servers round-robin over hosts.
+// assignHostListeners spreads serverCount servers round-robin over hosts, in which a name may repeat.
 func assignHostListeners(hosts []string, serverCount int) ([]Listeners, error) {
 	const maxServersPerHost = (firstLoopbackPort - firstHostPort) / portsPerServer
-	if serverCount > maxServersPerHost*len(hosts) {
-		return nil, fmt.Errorf("servers=%d exceeds %d for each of %d hosts", serverCount, maxServersPerHost, len(hosts))
-	}
-	listeners := make([]Listeners, serverCount)
+	listeners, serverCounts := make([]Listeners, serverCount), map[string]int{}
 	for index := range listeners {
 		host, listenHost, adminHost := hosts[index%len(hosts)], "", "127.0.0.1"
 		if address := net.ParseIP(host); address != nil && address.IsLoopback() {
 			listenHost, adminHost = host, host // Several such hosts share one machine.
 		}
-		listeners[index] = newListeners(host, listenHost, adminHost, firstHostPort+index/len(hosts)*portsPerServer)
+		if serverCounts[host] == maxServersPerHost {
+			return nil, fmt.Errorf("servers=%d exceeds %d for each of %d hosts", serverCount, maxServersPerHost, len(hosts))
+		}
+		listeners[index] = newListeners(host, listenHost, adminHost, firstHostPort+serverCounts[host]*portsPerServer)
+		serverCounts[host]++
 	}
 	return listeners, nil
 }

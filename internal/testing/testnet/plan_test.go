@@ -145,3 +145,10 @@ func TestWaitReportsTheLogOfAServerThatExited(t *testing.T) {
 		t.Errorf("error = %v, expected the server's log", err)
 	}
 }
+
+func TestServersOfARepeatedHostHaveDistinctPorts(t *testing.T) {
+	listeners, err := assignHostListeners([]string{"a", "b", "b"}, 3)
+	if err != nil || listeners[1].Public == listeners[2].Public {
+		t.Errorf("listeners=%v err=%v, expected two ports on host b", listeners, err)
+	}
+}

@@ -94,7 +94,12 @@ func (m *Mesh) collectArrivals(ctx context.Context, own arrival, timeout time.Du
 	defer endWait()
 	var mutex sync.Mutex
 	var failure string
-	arrived := map[int]*Result{}
+	arrived, isExpected := map[int]*Result{}, map[int]bool{}
+	for index, isAbsent := range m.isAbsent {
+		if !isAbsent {
+			isExpected[index] = true
+		}
+	}
 	addArrival := func(next arrival) {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -102,7 +107,8 @@ func (m *Mesh) collectArrivals(ctx context.Context, own arrival, timeout time.Du
 		if failure == "" {
 			failure = next.Error
 		}
-		if len(arrived) == len(m.Machines)-m.absentCount {
+		delete(isExpected, next.MachineIndex)
+		if len(isExpected) == 0 {
 			endWait()
 		}
 	}
@@ -110,7 +116,11 @@ func (m *Mesh) collectArrivals(ctx context.Context, own arrival, timeout time.Du
 		<-waiting.Done()
 		mutex.Lock()
 		defer mutex.Unlock()
-		for index := range m.Machines {
+		for index, machine := range m.Machines {
+			if isExpected[index] {
+				m.isAbsent[index] = true
+				m.logProgress("host=%s missed barrier %.10q", machine.Host, own.Barrier)
+			}
 			if result := arrived[index]; result != nil {
 				results = append(results, *result)
 			}

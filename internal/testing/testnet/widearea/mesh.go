@@ -46,8 +46,8 @@ type Mesh struct {
 
 	network  *testnet.Network
 	progress io.Writer
-	// absentCount machines take no part in the current run.
-	absentCount int
+	// isAbsent marks the machines for which no barrier waits: those that take no part in the current run, or missed one of its barriers.
+	isAbsent []bool
 }
 
 // Up creates this machine's servers with their files, and starts them when all machines have done so.
@@ -60,6 +60,7 @@ func Up(ctx context.Context, options Options, progress io.Writer) (*Mesh, error)
 		}
 		options.Hosts = listServerHosts(options.Topology, m.Machines)
 	}
+	m.isAbsent = make([]bool, len(m.Machines))
 	publishTime, _, err := m.waitAtBarrier(ctx, fmt.Sprint("plan ", options.Topology, options.Files), arrivalTimeout, nil, nil)
 	if err != nil {
 		return nil, err
@@ -81,9 +82,10 @@ func Up(ctx context.Context, options Options, progress io.Writer) (*Mesh, error)
 		err = m.growArchive(ctx)
 	} else if err == nil {
 		err = m.startServers(ctx)
+		m.Phases = append(m.Phases, endPhase())
+		_, _, err = m.waitAtBarrier(ctx, "started", populateTimeout, nil, err)
 	}
 	if err == nil {
-		m.Phases = append(m.Phases, endPhase())
 		err = m.writeState()
 	}
 	if err != nil && m.network != nil {

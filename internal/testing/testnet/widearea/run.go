@@ -51,17 +51,19 @@ type run struct {
 // outputDirectory and returns them: those of all machines on the coordinator, and elsewhere this
 // machine's own if the coordinator did not take them.
 func (m *Mesh) Run(ctx context.Context, scenario Scenario, outputDirectory string) (results []Result, err error) {
-	m.absentCount = 0
+	m.isAbsent = make([]bool, len(m.Machines))
+	machineCount := len(m.Machines)
 	for index, machine := range m.Machines {
 		if scenario.IsReadersOnly && machine.Role != roleCoordinator && machine.Role != roleReader {
 			if index == m.MachineIndex {
 				return nil, nil
 			}
-			m.absentCount++
+			m.isAbsent[index] = true
+			machineCount--
 		}
 	}
 	r := &run{Mesh: m, Scenario: scenario, state: m.network.State()}
-	result := Result{Scenario: scenario, Machine: m.Machines[m.MachineIndex], MachineCount: len(m.Machines) - m.absentCount}
+	result := Result{Scenario: scenario, Machine: m.Machines[m.MachineIndex], MachineCount: machineCount}
 	err = errors.Join(os.MkdirAll(outputDirectory, 0o755), r.planLoad())
 	if !r.IsPeer {
 		endPhase := beginPhase(phaseSettle)
