@@ -29,7 +29,7 @@ type readWorld struct {
 	eventQueue
 	// readerRandom is apart from random, so that a change to the scheduler leaves the load and the faults as they are.
 	random, readerRandom *rand.Rand
-	table                shardRanker
+	table                *placement.Table
 	policy               membership.Policy
 	mirrors              []*readMirror
 	byURL                map[string]*readMirror
@@ -189,9 +189,4 @@ func (s readSummary) String() string {
 
 func computeLinkTime(byteCount int64, bytesPerSecond float64) time.Duration {
 	return time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
-}
-
-// shardRanker is a [placement.Table], or an alternative to compare with it.
-type shardRanker interface {
-	RankFirst(shard uint32, count int) []placement.ServerIndex
 }
