@@ -73,6 +73,20 @@ func readUntilDone(ctx context.Context, servers []testnet.Server, files []datase
 	return readCount, nil
 }
 
+// countRequiredCopies counts the ranked servers for which no old holder has the same region and link. Each old holder counts once.
+func countRequiredCopies(members *membership.Membership, oldHolders []int, ranked []placement.ServerIndex) int {
+	unmatched := slices.Clone(ranked)
+	for _, oldIndex := range oldHolders {
+		old := members.Servers[oldIndex]
+		if position := slices.IndexFunc(unmatched, func(index placement.ServerIndex) bool {
+			return members.Servers[index].Region == old.Region && members.Servers[index].LinkMbit == old.LinkMbit
+		}); position >= 0 {
+			unmatched = slices.Delete(unmatched, position, position+1)
+		}
+	}
+	return len(unmatched)
+}
+
 func TestArchiveAdoptsRegionsUnderReadLoad(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 12, ServerCount: 24, ShardBits: 6})
 	files, servers := mesh.publishAndWait("data", 101, dataset.FixedSize(20_000)), mesh.State().Servers
@@ -101,7 +115,14 @@ func TestArchiveAdoptsRegionsUnderReadLoad(t *testing.T) {
 		}
 		return copyCount
 	}
-	requiredCount, initialCount := countUncovered(), countAllCopies()
+	initialCount, initialHolders := countAllCopies(), make([][]int, len(files))
+	for fileIndex, file := range files {
+		for index, server := range servers {
+			if server.HasObject(file.ID) {
+				initialHolders[fileIndex] = append(initialHolders[fileIndex], index)
+			}
+		}
+	}
 
 	ctx, stopReading := context.WithCancel(t.Context())
 	defer stopReading()
@@ -112,11 +133,16 @@ func TestArchiveAdoptsRegionsUnderReadLoad(t *testing.T) {
 		return err
 	})
 	mesh.run("admin", "regions", "eu,us,asia,oc", "--servers", serversFile, "--key", mesh.State().AdminKey)
-	mesh.waitForRankedHolders(mesh.fetchMembership(), mesh.policy.HolderCount)
+	members := mesh.fetchMembership()
+	mesh.waitForRankedHolders(members, mesh.policy.HolderCount)
 	stopReading()
 	mesh.require(reader.Wait())
 
-	copiedCount := countAllCopies() - initialCount
+	copiedCount, requiredCount := countAllCopies()-initialCount, 0
+	for fileIndex, file := range files {
+		ranked := placement.New(members, mesh.policy.ShardBits).RankFirst(content.Shard(file.ID, mesh.policy.ShardBits), mesh.policy.HolderCount)
+		requiredCount += countRequiredCopies(members, initialHolders[fileIndex], ranked)
+	}
 	t.Logf("copiedCount=%d requiredCount=%d readCount=%d", copiedCount, requiredCount, readCount)
 	if actual := countUncovered(); actual != 0 {
 		t.Errorf("uncoveredCount=%d, expected a copy of each file on a fast server of each region", actual)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -10,9 +11,10 @@ import (
 
 // The benchmarks in this file report properties of placement, not times. Run them with -benchtime 1x.
 
-// analyzeBoth runs analyze on members with and without its regions.
-func analyzeBoth(b *testing.B, name string, members *membership.Membership, analyze func(*testing.B, *membership.Membership)) {
+// analyzeVariants runs analyze on members without its regions, without secondary copies, and as it is.
+func analyzeVariants(b *testing.B, name string, members *membership.Membership, analyze func(*testing.B, *membership.Membership)) {
 	b.Run(name+"/no-regions", func(b *testing.B) { analyze(b, removeRegions(members)) })
+	b.Run(name+"/format-3", func(b *testing.B) { analyze(b, setFormat(members, 3)) })
 	b.Run(name+"/regions", func(b *testing.B) { analyze(b, members) })
 }
 
@@ -33,13 +35,10 @@ func measureHolderCounts(members *membership.Membership, isMatch func(membership
 
 func BenchmarkAnalyzeBalance(b *testing.B) {
 	for _, operatorCount := range []int{37, 150} {
-		analyzeBoth(b, fmt.Sprint("operators=", operatorCount), buildReferenceMembers(operatorCount), func(b *testing.B, members *membership.Membership) {
+		analyzeVariants(b, fmt.Sprint("operators=", operatorCount), buildReferenceMembers(operatorCount), func(b *testing.B, members *membership.Membership) {
 			totals, counts := map[string]float64{}, map[string]float64{}
 			for index, share := range measureServerShares(members, holderCount) {
-				class := "other"
-				if server := members.Servers[index]; server.LinkMbit == referenceFastMbit {
-					class = "fast-" + server.Region
-				}
+				class := fmt.Sprint(members.Servers[index].Region, "-", members.Servers[index].LinkMbit)
 				totals[class] += share * float64(len(members.Servers)) / holderCount
 				counts[class]++
 			}
@@ -53,7 +52,7 @@ func BenchmarkAnalyzeBalance(b *testing.B) {
 func BenchmarkAnalyzeRandomLoss(b *testing.B) {
 	const trialCount = 2000
 	for _, lostCount := range []int{15, 30, 45} {
-		analyzeBoth(b, fmt.Sprint("lost-operators=", lostCount), buildReferenceMembers(150), func(b *testing.B, members *membership.Membership) {
+		analyzeVariants(b, fmt.Sprint("lost-operators=", lostCount), buildReferenceMembers(150), func(b *testing.B, members *membership.Membership) {
 			random := rand.New(rand.NewPCG(1, 0))
 			var lostShardCount, lossTrialCount, belowFourFraction float64
 			for range trialCount {
@@ -72,9 +71,20 @@ func BenchmarkAnalyzeRandomLoss(b *testing.B) {
 	}
 }
 
+// BenchmarkAnalyzeLossOfFastest takes half of the fast servers, and 15% of all servers, for unusable.
+func BenchmarkAnalyzeLossOfFastest(b *testing.B) {
+	analyzeVariants(b, "operators=150", buildReferenceMembers(150), func(b *testing.B, members *membership.Membership) {
+		var unusableCount float64
+		for fastCount, fraction := range measureHolderCounts(members, func(server membership.Server) bool { return server.LinkMbit == referenceFastMbit }) {
+			unusableCount += shardCount * fraction * math.Pow(1-0.5*0.85, float64(fastCount)) * math.Pow(0.15, float64(holderCount-fastCount))
+		}
+		b.ReportMetric(unusableCount, "unusable-shards")
+	})
+}
+
 func BenchmarkAnalyzeCapture(b *testing.B) {
 	analyzeGroup := func(name string, members *membership.Membership, isInGroup func(membership.Server) bool) {
-		analyzeBoth(b, name, members, func(b *testing.B, members *membership.Membership) {
+		analyzeVariants(b, name, members, func(b *testing.B, members *membership.Membership) {
 			fractions := measureHolderCounts(members, isInGroup)
 			var copyCount float64
 			for count, fraction := range fractions {

@@ -4,9 +4,10 @@ import "math"
 
 // Domains of [hashSlot].
 const (
-	operatorDomain  = 1
-	serverDomain    = 2
-	uncoveredDomain = 3
+	operatorDomain    = 1
+	serverDomain      = 2
+	uncoveredDomain   = 3
+	regionOrderDomain = 4
 )
 
 // hashSlot applies the SplitMix64 output function to domain<<56 | shard<<24 | index. The

@@ -1,5 +1,6 @@
 // Package placement ranks the holders of each shard by weighted rendezvous hashing.
-// A ranking starts with one fast server of each region. docs/design/placement.md has the rules.
+// A ranking starts with one fast server of each region, and then a second server of the larger ones.
+// docs/design/placement.md has the rules.
 //
 // Invariants: a ranking depends only on the certified membership, so every node computes the
 // same one; it lists an operator at most once, however many servers that operator runs; and
@@ -37,6 +38,8 @@ type weights struct {
 	// servers holds the active servers by operator index.
 	servers []serverGroup
 	regions []region
+	// secondaries has the indexes of regions. It is empty before secondaryFormat.
+	secondaries []secondaryRegion
 }
 
 func computeWeights(members *membership.Membership) weights {
@@ -52,7 +55,13 @@ func computeWeights(members *membership.Membership) weights {
 		}
 	}
 	w.regions = w.listRegions(members)
-	w.assignShares()
+	if len(w.regions) == 0 {
+		return w
+	}
+	limits := w.assignShares()
+	if members.HasFormat(secondaryFormat) {
+		w.secondaries = w.listSecondaryRegions(members, limits)
+	}
 	return w
 }
 
@@ -117,10 +126,10 @@ type candidate struct {
 // appendRanking appends the best count servers of shard: the regional ones, then the best operator
 // of each other prefix, then the remaining operators.
 func (t *Table) appendRanking(servers []ServerIndex, shard uint32, count int) []ServerIndex {
-	var regionalBuffer [maxRegionalCount + 1]candidate
+	var regionalBuffer [nominalHolderCount]candidate
 	var leaderBuffer [maxWindowFactor*CachedRankCount + 1]candidate
 	var duplicates []candidate
-	regional := t.appendRegional(regionalBuffer[:0], shard)
+	regional := t.appendSecondary(t.appendPrimary(regionalBuffer[:0], shard), shard)
 	leaders := leaderBuffer[:0]
 	leaderCount, duplicateCount := count-len(regional), count-len(t.groups)
 	for prefixIndex, group := range t.groups {

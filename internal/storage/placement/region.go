@@ -2,23 +2,21 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
 const (
-	// maxRegionalCount bounds the regional copies of a shard, so that slower servers store some of
-	// the copies, and the holders from before the regions stay in the window.
-	maxRegionalCount = 5
+	// maxPrimaryCount bounds the primary copies of a shard, so that slower servers store some of the copies.
+	maxPrimaryCount = 5
 	// fastLinkMbit is the lowest rate of link class 0. Claiming a higher one gains nothing.
 	fastLinkMbit = 1000
-	// maxLinkClassSpread is the number of classes below a region's best that may hold its copy.
+	// maxLinkClassSpread is the number of classes below a region's best that may hold its copies.
 	maxLinkClassSpread = 2
 )
 
-// site is one operator's servers of its best link class in one region.
+// site is one operator's servers of one link class in one region.
 type site struct {
 	operator  weightedOperator
 	servers   serverGroup
@@ -31,9 +29,11 @@ type site struct {
 	share float64
 }
 
-// region holds the sites that may hold its copy of a shard, best link class first.
+// region holds the sites that may hold its primary copy of a shard: the best of each operator, best link class first.
 type region struct {
-	sites []site
+	name          string
+	sites         []site
+	lastLinkClass int
 	// uncoveredShare is the fraction of all shards that exceeds the limits of the sites.
 	uncoveredShare float64
 }
@@ -53,8 +53,8 @@ func (w *weights) listRegions(members *membership.Membership) []region {
 	for _, name := range slices.Sorted(slices.Values(members.Regions)) {
 		var sites []site
 		for _, operator := range slices.Concat(w.groups...) {
-			if added := w.buildSite(members, operator, name); len(added.servers) > 0 {
-				sites = append(sites, added)
+			if added := w.listSites(members, operator, name); len(added) > 0 {
+				sites = append(sites, added[0])
 			}
 		}
 		if len(sites) == 0 {
@@ -63,13 +63,13 @@ func (w *weights) listRegions(members *membership.Membership) []region {
 		slices.SortStableFunc(sites, func(a, b site) int { return cmp.Compare(a.linkClass, b.linkClass) })
 		lastClass := sites[0].linkClass + maxLinkClassSpread
 		sites = slices.DeleteFunc(sites, func(s site) bool { return s.linkClass > lastClass })
-		regions = append(regions, region{sites: sites})
+		regions = append(regions, region{name: name, sites: sites, lastLinkClass: lastClass})
 	}
 	return regions
 }
 
-func (w *weights) buildSite(members *membership.Membership, operator weightedOperator, regionName string) site {
-	result := site{operator: operator, linkClass: math.MaxInt}
+// listSites returns the sites of operator in a region, best link class first.
+func (w *weights) listSites(members *membership.Membership, operator weightedOperator, regionName string) (sites []site) {
 	var regionWeight float64
 	for _, server := range w.servers[operator.index] {
 		if members.Servers[server.index].Region != regionName {
@@ -77,39 +77,42 @@ func (w *weights) buildSite(members *membership.Membership, operator weightedOpe
 		}
 		regionWeight += server.weight
 		linkClass := classifyLink(members.Servers[server.index].LinkMbit)
-		if linkClass < result.linkClass {
-			result.linkClass, result.servers = linkClass, nil
+		index, isFound := slices.BinarySearchFunc(sites, linkClass, func(s site, linkClass int) int { return cmp.Compare(s.linkClass, linkClass) })
+		if !isFound {
+			sites = slices.Insert(sites, index, site{operator: operator, linkClass: linkClass})
 		}
-		if linkClass == result.linkClass {
-			result.servers = append(result.servers, server)
-		}
+		sites[index].servers = append(sites[index].servers, server)
 	}
 	totalWeight := w.servers[operator.index].sumWeights()
-	result.regionFraction = regionWeight / totalWeight
-	result.serverFraction = result.servers.sumWeights() / totalWeight
-	return result
+	for index := range sites {
+		sites[index].regionFraction = regionWeight / totalWeight
+		sites[index].serverFraction = sites[index].servers.sumWeights() / totalWeight
+	}
+	return sites
 }
 
-// appendRegional appends to the empty slice chosen the holders of the regional copies of shard,
+// appendPrimary appends to the empty slice chosen the holders of the primary copies of shard,
 // best first. They have distinct prefixes.
-func (w *weights) appendRegional(chosen []candidate, shard uint32) []candidate {
+func (w *weights) appendPrimary(chosen []candidate, shard uint32) []candidate {
 	for _, region := range w.regions {
-		var best *site
-		bestCost := sampleExponential(sampleUniform(uncoveredDomain, shard, 0)) / region.uncoveredShare
-		for index := range region.sites {
-			site := &region.sites[index]
-			cost := w.scoreSite(site, shard, bestCost)
-			if cost < bestCost && w.findByPrefix(chosen, w.prefixIndexes[site.operator.index]) < 0 {
-				best, bestCost = site, cost
-			}
-		}
-		if best != nil {
-			winner := best.operator.score(shard)
-			winner.site = best
-			chosen = insertCandidate(chosen, winner, maxRegionalCount)
+		uncoveredCost := sampleExponential(sampleUniform(uncoveredDomain, shard, 0)) / region.uncoveredShare
+		if winner := w.chooseSite(region.sites, uncoveredCost, chosen, shard); winner.site != nil {
+			chosen = insertCandidate(chosen, winner, maxPrimaryCount)
 		}
 	}
 	return chosen
+}
+
+// chooseSite returns the site with the lowest cost below maxCost whose prefix is not in chosen, or a candidate without a site.
+func (w *weights) chooseSite(sites []site, maxCost float64, chosen []candidate, shard uint32) (winner candidate) {
+	for index := range sites {
+		site := &sites[index]
+		if cost := w.scoreSite(site, shard, maxCost); cost < maxCost && w.findByPrefix(chosen, w.prefixIndexes[site.operator.index]) < 0 {
+			winner, maxCost = site.operator.score(shard), cost
+			winner.site = site
+		}
+	}
+	return winner
 }
 
 // scoreSite returns an exponential sample divided by the site's share. The sample is lowest where the

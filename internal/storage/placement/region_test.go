@@ -1,13 +1,16 @@
 package placement
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
 )
 
 const referenceFastMbit = 2000
@@ -16,7 +19,7 @@ const referenceFastMbit = 2000
 // of the reference network. Server 0 is fast.
 func buildReferenceMembers(operatorCount int) *membership.Membership {
 	members, random := buildMembers(operatorCount), rand.New(rand.NewPCG(1, uint64(operatorCount)))
-	members.Regions = []string{"eu", "us", "asia", "oc"}
+	members.Format, members.Regions = secondaryFormat, []string{"eu", "us", "asia", "oc"}
 	links := []int{referenceFastMbit, 500, 50, 500, 50, referenceFastMbit, 500, 50, 500, 500}
 	start := 0
 	for regionIndex, cumulativePercent := range []int{40, 73, 93, 100} {
@@ -150,21 +153,47 @@ func addSybils(members *membership.Membership, operatorCount int, capacityBytes 
 	}
 }
 
+func buildRandomMembers(seed uint64, format int) *membership.Membership {
+	random := rand.New(rand.NewPCG(seed, 0))
+	members := buildMembers(1 + random.IntN(30))
+	for index := range 1 + random.IntN(9) {
+		members.Regions = append(members.Regions, fmt.Sprint("region-", index))
+	}
+	for index := range members.Operators {
+		members.Operators[index] = membership.Operator{Prefix: fmt.Sprint(random.IntN(20)), CapacityBytes: 1 << random.IntN(63)}
+	}
+	for index := range members.Servers {
+		server := &members.Servers[index]
+		server.Region = members.Regions[random.IntN(len(members.Regions))]
+		server.LinkMbit, server.CapacityBytes = random.IntN(1500), random.Int64N(1<<random.IntN(63))
+	}
+	members.Format = format
+	return members
+}
+
+func TestRegionalRankingsAreStableAcrossVersions(t *testing.T) {
+	var text strings.Builder
+	for _, format := range []int{3, 4} {
+		digest := sha256.New()
+		for seed := range uint64(200) {
+			table := New(buildRandomMembers(seed, format), 5)
+			for shard := range uint32(32) {
+				_, _ = fmt.Fprintln(digest, table.RankAll(shard)) // A hash returns no error.
+			}
+		}
+		members := buildReferenceMembers(150)
+		members.Format = format
+		for shard, table := uint32(0), New(members, shardBits); shard < shardCount; shard++ {
+			_, _ = fmt.Fprintln(digest, table.Rank(shard)) // As above.
+		}
+		fmt.Fprintf(&text, "format=%d %x\n", format, digest.Sum(nil))
+	}
+	golden.Check(t, "testdata/regional-rankings.txt", []byte(text.String()))
+}
+
 func TestRandomRegionalRankingsHaveDistinctOperatorsAndPrefixes(t *testing.T) {
 	for seed := range uint64(200) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		members := buildMembers(1 + random.IntN(30))
-		for index := range 1 + random.IntN(9) {
-			members.Regions = append(members.Regions, fmt.Sprint("region-", index))
-		}
-		for index := range members.Operators {
-			members.Operators[index] = membership.Operator{Prefix: fmt.Sprint(random.IntN(20)), CapacityBytes: 1 << random.IntN(63)}
-		}
-		for index := range members.Servers {
-			server := &members.Servers[index]
-			server.Region = members.Regions[random.IntN(len(members.Regions))]
-			server.LinkMbit, server.CapacityBytes = random.IntN(1500), random.Int64N(1<<random.IntN(63))
-		}
+		members := buildRandomMembers(seed, secondaryFormat-int(seed%2))
 		table := New(members, 5)
 		for shard := range uint32(32) {
 			ranking := table.appendRanking(nil, shard, len(members.Operators))
@@ -186,7 +215,7 @@ func TestRandomRegionalRankingsHaveDistinctOperatorsAndPrefixes(t *testing.T) {
 
 func TestAdoptingRegionsMovesLittleAndKeepsOldOperatorsInTheWindow(t *testing.T) {
 	for _, operatorCount := range []int{37, 150} {
-		members := buildReferenceMembers(operatorCount)
+		members := setFormat(buildReferenceMembers(operatorCount), 3)
 		var requiredCount, movedCount float64
 		for _, region := range members.Regions {
 			requiredCount += 1 - measureCoverage(removeRegions(members), region, referenceFastMbit)
