@@ -48,6 +48,8 @@ type (
 	ReadFilesOptions = model.ReadFilesOptions
 	SnapshotOptions  = model.SnapshotOptions
 	Selection        = model.Selection
+	CacheOptions     = model.CacheOptions
+	CacheStatistics  = model.CacheStatistics
 )
 
 // Errors that callers branch on. Test for them with [errors.Is].

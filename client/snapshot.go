@@ -13,17 +13,17 @@ import (
 //
 // An error matches [fs.ErrNotExist] only if the epoch provably lacks the path, and never for a file that is retired
 // or unavailable. The Sys method of an [fs.FileInfo] returns its [File]. Open files implement [io.ReaderAt], [io.Seeker]
-// and [io.WriterTo]. While a program reads whole files in the order of a listing, the next ones are downloaded ahead of it.
+// and [io.WriterTo]. They are read through a [Cache], which fetches ahead of sequential reads.
 type Snapshot struct{ files snapshot.Snapshot }
 
 // OpenSnapshot returns a snapshot. ctx also ends the requests of its file system methods: see [Snapshot.WithContext].
-// It does not check that the directory exists.
+// It does not check that the directory exists. It has a [Cache] of its own, in memory.
 func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Snapshot, error) {
-	files, err := snapshot.Open(ctx, c.session, options)
+	cache, err := NewCache(c, CacheOptions{})
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{files}, nil
+	return cache.OpenSnapshot(ctx, options)
 }
 
 // WithContext returns the same snapshot with another context for its file system methods and the files that they open.

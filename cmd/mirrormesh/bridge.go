@@ -28,7 +28,11 @@ func newBridgeCommand(global *globalOptions) *cobra.Command {
 				cancel()
 			}()
 			return global.runWithClient(io.Discard, func(archive *client.Client) error {
-				return bridge.Server{Archive: archive, SelectCode: selectExitCode}.Serve(ctx, command.OutOrStdout())
+				cache, err := openCache(archive, cacheSize{}, io.Discard)
+				if err != nil {
+					return err
+				}
+				return bridge.Server{Archive: archive, Cache: cache, SelectCode: selectExitCode}.Serve(ctx, command.OutOrStdout())
 			})
 		},
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +21,7 @@ const redirectManifestCacheBytes = 1 << 30
 type gatewayOptions struct {
 	public                           config.Public
 	adminAddress                     string
-	cacheSize                        config.ByteSize
+	cacheSize                        cacheSize
 	redirects                        bool
 	region, regionMapFile, geoIPFile string
 }
@@ -38,7 +37,7 @@ func (o *gatewayOptions) validate() error {
 }
 
 func newGatewayCommand(global *globalOptions) *cobra.Command {
-	options := gatewayOptions{cacheSize: 256 << 20}
+	var options gatewayOptions
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Serve the archive over HTTP and S3 on this machine, verifying every byte",
@@ -68,7 +67,7 @@ verified mirror. A redirected client trusts that mirror, unless it checks the ha
 	flags := command.Flags()
 	flags.StringVar(&options.public.Listen, "listen", "127.0.0.1:8080", "`ADDRESS` to listen on, as HOST:PORT")
 	flags.StringVar(&options.adminAddress, "admin-listen", "", "private `ADDRESS` for /metrics and profiles, as HOST:PORT")
-	flags.Var(&options.cacheSize, "cache", "disk space for verified pieces of recently read files")
+	addCacheFlag(command, &options.cacheSize)
 	flags.StringVar(&options.public.CertificateFile, "tls-certificate", "", "PEM `FILE` with the certificate chain for HTTPS; reloaded when it changes")
 	flags.StringVar(&options.public.KeyFile, "tls-key", "", "PEM `FILE` with the key of that certificate")
 	flags.StringSliceVar(&options.public.TrustedProxies, "trusted-proxy", nil, "CIDR `PREFIX` of a proxy whose X-Forwarded-For names the reader")
@@ -79,17 +78,13 @@ verified mirror. A redirected client trusts that mirror, unless it checks the ha
 	return command
 }
 
-// configureGatewayCache expires idle pieces, because this gateway has no manifest in which to see
-// that a file that nobody reads was retired.
-func configureGatewayCache(size config.ByteSize) cache.Config {
+// configureResponseFiles gives a gateway 128 MiB for the temporary files of responses. It caches no piece there.
+func configureResponseFiles() cache.Config {
 	directory := findCacheDirectory()
 	if os.MkdirAll(directory, 0o700) != nil {
-		return cache.Config{} // Reads need no cache.
+		return cache.Config{} // Such responses are then sent in small parts.
 	}
-	return cache.Config{
-		Directory: filepath.Join(directory, "pieces"), CapacityBytes: int64(size), IdleTimeout: 10 * time.Minute,
-		GetSpareBytes: func() int64 { return int64(size) }, // The temporary files of responses count too.
-	}
+	return cache.Config{Directory: filepath.Join(directory, "pieces"), GetSpareBytes: func() int64 { return 256 << 20 }}
 }
 
 // listServerURLs returns --server, if it is set, and then the servers of the archive file, with the guard that trusts them.

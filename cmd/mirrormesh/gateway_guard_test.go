@@ -18,9 +18,9 @@ func TestGatewaysGuardKnowsTheVotersPrefixes(t *testing.T) {
 	}
 }
 
-func TestCacheFlagBoundsAGatewaysTemporaryFiles(t *testing.T) {
+func TestGatewaysTemporaryFilesAreBounded(t *testing.T) {
 	t.Setenv(cacheDirectoryVariable, t.TempDir())
-	if actual := configureGatewayCache(1000); actual.GetSpareBytes == nil || actual.GetSpareBytes() != 1000 {
-		t.Error("expected spareBytes=1000, which the cache and the temporary files share")
+	if actual := configureResponseFiles(); actual.GetSpareBytes == nil || actual.GetSpareBytes() != 256<<20 {
+		t.Error("expected 256 MiB of spare space, of which the temporary files use half")
 	}
 }

@@ -49,10 +49,14 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 	if err != nil {
 		return nil, err
 	}
+	cache, err := openCache(archive, options.cacheSize, command.ErrOrStderr())
+	if err != nil {
+		return nil, err
+	}
 	routes := p.newHealthRoutes()
 	routes.Handle("/", statusrelay.New(serverURLs))
 	settings := gateway.Config{
-		Config:   verified.Config{Catalog: catalog.NewClient(archive), Cache: configureGatewayCache(options.cacheSize), Logger: logger, Metrics: p.metrics},
+		Config:   verified.Config{Catalog: catalog.NewClient(archive, cache), Cache: configureResponseFiles(), Logger: logger, Metrics: p.metrics},
 		Fallback: routes, TLS: certificates.TLS, TrustedProxies: trustedProxies,
 	}
 	if options.redirects {

@@ -29,7 +29,7 @@ func (m *testMesh) installWheel(basePython string) (runPython func(arguments ...
 		m.t.Helper()
 		command := exec.CommandContext(m.newContext(), python, arguments...)
 		command.Dir = filepath.Join(directory, "python/tests")
-		command.Env = variables
+		command.Env = append(variables, "MIRRORMESH_CACHE="+m.t.TempDir()) // Bytes that an earlier run has cached would hide a fault.
 		output, err := command.CombinedOutput()
 		m.t.Logf("python %q:\n%s", arguments, output)
 		m.require(err)

@@ -137,7 +137,7 @@ func (s Server) readRanges(ctx context.Context, r request, output io.Writer) err
 		return fmt.Errorf("%w: startCount=%d and endCount=%d must equal pathCount=%d", client.ErrInvalidArgument, len(r.Starts), len(r.Ends), len(r.Paths))
 	}
 	records := &recordOutput{output: output}
-	return s.Archive.ReadFiles(ctx, func(yield func(client.FileRequest, error) bool) {
+	return s.Cache.ReadFiles(ctx, func(yield func(client.FileRequest, error) bool) {
 		s.resolvePaths(ctx, r)(func(next resolvedPath, err error) bool {
 			start, end := int64(0), next.file.Size
 			switch {

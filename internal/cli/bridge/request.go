@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -119,14 +120,18 @@ func (s Server) requireEpoch(ctx context.Context, epoch uint64) error {
 }
 
 func (s Server) readFile(ctx context.Context, r request, output responseWriter) error {
-	options := client.ReadOptions{Epoch: r.Epoch, Range: client.Range{Offset: r.Offset, Length: r.Length}}
-	options.Prepare = func(file client.File) (int64, error) {
-		_, length, err := options.Range.Clamp(file.Size)
-		return 0, errors.Join(err, output.writeSize(length))
+	file, err := s.Archive.ResolveCached(ctx, formatReference(r.Path), r.Epoch)
+	if err != nil {
+		return err
 	}
-	result, err := s.Archive.Read(ctx, formatReference(r.Path), options, output)
-	if errors.Is(err, client.ErrInvalidArgument) && result.File.Path != "" && r.Offset >= result.File.Size {
-		return nil // As for a local file, a read past the end returns no bytes.
+	selected := client.Range{Offset: r.Offset, Length: r.Length}
+	if r.Offset >= file.Size { // As for a local file, a read past the end returns no bytes.
+		_, err = s.Cache.ReadAt(ctx, file, nil, 0)
+		return cmp.Or(err, output.writeSize(0))
+	}
+	_, length, err := selected.Clamp(file.Size)
+	if err = cmp.Or(err, output.writeSize(length)); err == nil {
+		_, err = s.Cache.ReadFile(ctx, file, selected, output)
 	}
 	return err
 }

@@ -37,6 +37,8 @@ type endpoint struct {
 // Server answers requests from one archive.
 type Server struct {
 	Archive *client.Client
+	// Cache serves the reads into memory. A saved file is its own copy.
+	Cache *client.Cache
 	// SelectCode returns the nonzero code that identifies the kind of a request's error.
 	SelectCode func(error) int
 }

@@ -53,7 +53,7 @@ func (f *fileContent) receive() error {
 		session.WaitForTask(r.ctx, f.arrived)
 	}
 	if f.err == nil && r.ctx.Err() == nil {
-		f.err = checkNotRetired(r.ctx, r.client, f.request.File)
+		f.err = CheckNotRetired(r.ctx, r.client, f.request.File)
 	}
 	if err := r.ctx.Err(); err != nil {
 		return err
@@ -64,9 +64,9 @@ func (f *fileContent) receive() error {
 	return f.request.Receive(f)
 }
 
-// checkNotRetired returns an error if the newest epoch is known to have retired file. As in [StreamFile], the caller has
+// CheckNotRetired returns an error if the newest epoch is known to have retired file. As in [StreamFile], the caller has
 // named the bytes, so a lookup that fails or is late does not stop the read.
-func checkNotRetired(ctx context.Context, c *session.Client, file model.File) error {
+func CheckNotRetired(ctx context.Context, c *session.Client, file model.File) error {
 	request := newPinnedLookup(file)
 	current, err := findCachedFile(c, request)
 	if c.Freshness.StartRead(time.Now()) == renewal.Expired || err != nil {

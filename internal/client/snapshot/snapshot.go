@@ -16,6 +16,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/cachedread"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/read"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
@@ -31,12 +32,12 @@ type Snapshot struct {
 	Epoch     model.Epoch
 	Directory string
 
-	client    *session.Client
-	readAhead *readAhead
+	client *session.Client
+	reader *cachedread.Reader
 }
 
 // Open implements client.Client.OpenSnapshot.
-func Open(ctx context.Context, c *session.Client, options model.SnapshotOptions) (Snapshot, error) {
+func Open(ctx context.Context, c *session.Client, reader *cachedread.Reader, options model.SnapshotOptions) (Snapshot, error) {
 	directory, err := listing.ParseDirectory(options.Directory)
 	if err != nil {
 		return Snapshot{}, err
@@ -51,7 +52,8 @@ func Open(ctx context.Context, c *session.Client, options model.SnapshotOptions)
 		}
 	}
 	epoch, err := c.SelectEpoch(ctx, options.Epoch)
-	return Snapshot{ctx, epoch, directory, c, newReadAhead(c, epoch, directory)}, err
+	reader.Order.RecordTree(cachedread.Tree{Directory: directory, Epoch: epoch.Number})
+	return Snapshot{ctx, epoch, directory, c, reader}, err
 }
 
 // Walk implements client.Snapshot.Walk.

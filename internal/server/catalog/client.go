@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"strings"
 	"time"
 
@@ -25,6 +24,7 @@ import (
 // Client is a lookup.Catalog and a lookup.HolderReader that trusts no server.
 type Client struct {
 	client *client.Client
+	cache  *client.Cache
 
 	// auditedSlot guards audited and auditedAt.
 	auditedSlot chan struct{}
@@ -32,9 +32,9 @@ type Client struct {
 	auditedAt   time.Time
 }
 
-// NewClient returns the catalog of archive.
-func NewClient(archive *client.Client) *Client {
-	return &Client{client: archive, auditedSlot: make(chan struct{}, 1)}
+// NewClient returns the catalog of archive, which reads through cache.
+func NewClient(archive *client.Client, cache *client.Cache) *Client {
+	return &Client{client: archive, cache: cache, auditedSlot: make(chan struct{}, 1)}
 }
 
 // Resolve implements lookup.Catalog. It answers from the cache while a freshness certificate covers that.
@@ -69,14 +69,14 @@ func (c *Client) Resolve(ctx context.Context, reference lookup.Reference) (looku
 		}
 	}
 	converted := convertClientFile(file)
-	converted.IsUnconfirmed, converted.ResolvedEpoch = file.IsUnconfirmed, cmp.Or(epoch, c.client.Epoch().Number)
+	converted.IsUnconfirmed = file.IsUnconfirmed
 	return converted, translateError(err)
 }
 
 func convertClientFile(file client.File) lookup.File {
 	object := content.Object{ID: file.BLAKE3, SHA256: file.SHA256, Size: file.Size}
 	return lookup.File{
-		Path: file.Path, Object: object, AddedEpoch: file.AddedEpoch,
+		Path: file.Path, Object: object, AddedEpoch: file.AddedEpoch, SupersededEpoch: file.SupersededEpoch,
 		ModifiedUnix: file.Modified.Unix(), AddedUnix: max(0, file.AddedTime.Unix()), IsRetired: file.RetiredEpoch != 0,
 	}
 }
@@ -109,7 +109,7 @@ func (c *Client) List(ctx context.Context, query lookup.ListQuery, visit func(lo
 	}
 	c.client.DiscoverServers()
 	options := client.ListOptions{Epoch: query.Epoch, After: query.AfterName, Recursive: query.IsRecursive}
-	for child, err := range c.client.List(ctx, query.Directory, options) {
+	for child, err := range c.cache.List(ctx, query.Directory, options) {
 		if errors.Is(err, client.ErrNotFound) {
 			return nil
 		}
@@ -175,31 +175,20 @@ func ConvertMirrors(mirrors []client.Mirror) []download.Mirror {
 
 // ReadRange implements lookup.HolderReader.
 func (c *Client) ReadRange(ctx context.Context, file lookup.File, offset, length int64, output io.Writer) (int64, error) {
-	result, err := c.client.ReadFile(ctx, convertFile(file), client.ReadOptions{Range: client.Range{Offset: offset, Length: length}}, output)
-	return result.ByteCount, translateError(err)
+	byteCount, err := c.cache.ReadFile(ctx, convertFile(file), client.Range{Offset: offset, Length: length}, output)
+	return byteCount, translateError(err)
 }
 
-// ReadRanges implements lookup.BulkReader.
-func (c *Client) ReadRanges(ctx context.Context, requests iter.Seq[lookup.RangeRequest]) {
-	converted := func(yield func(client.FileRequest, error) bool) {
-		for request := range requests {
-			receive := func(content io.WriterTo) error {
-				request.Receive(content)
-				return nil
-			}
-			if !yield(client.FileRequest{File: convertFile(request.File), Range: client.Range{Offset: request.Span.Offset, Length: request.Span.Length}, Receive: receive}, nil) {
-				return
-			}
-		}
-	}
-	// An outage makes it fail early, since a client that waits for a range must get its own 503.
-	_ = c.client.ReadFiles(ctx, converted, client.ReadFilesOptions{OutageTimeout: time.Second})
+// GetCacheStatistics implements lookup.HolderReader.
+func (c *Client) GetCacheStatistics() (usedBytes, fetchedBytes int64) {
+	statistics := c.cache.Statistics()
+	return statistics.UsedBytes, statistics.FetchedBytes
 }
 
 func convertFile(file lookup.File) client.File {
 	return client.File{
 		Path: file.Path, Size: file.Object.Size, BLAKE3: file.Object.ID, SHA256: file.Object.SHA256,
-		Modified: time.Unix(file.ModifiedUnix, 0).UTC(), AddedEpoch: file.AddedEpoch,
+		Modified: time.Unix(file.ModifiedUnix, 0).UTC(), AddedEpoch: file.AddedEpoch, SupersededEpoch: file.SupersededEpoch,
 	}
 }
 

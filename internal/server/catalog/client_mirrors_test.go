@@ -17,7 +17,7 @@ func TestClientListsNoMirrorOnUnsignedHints(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = archive.Close() }()
-	catalog := NewClient(archive)
+	catalog := newTestClient(t, archive)
 	file, err := catalog.Resolve(t.Context(), lookup.Reference{Path: "file", Epoch: lookup.LatestEpoch})
 	if err != nil {
 		t.Fatal(err)

@@ -29,7 +29,7 @@ func openClientCatalog(t *testing.T, mesh *apitest.Mesh) *Client {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = archive.Close() })
-	return NewClient(archive)
+	return newTestClient(t, archive)
 }
 
 func TestConfirmationDuringALookupUnmarksNoReplacedVersion(t *testing.T) {
@@ -89,4 +89,12 @@ func TestGatewayThatReadsNoBytesLearnsFurtherServers(t *testing.T) {
 			}
 		}
 	}
+}
+
+func newTestClient(t *testing.T, archive *client.Client) *Client {
+	cache, err := client.NewCache(archive, client.CacheOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return NewClient(archive, cache)
 }

@@ -95,7 +95,7 @@ func New(config Config) (*Gateway, error) {
 		Replica: replica, Reader: reader, Local: config.Local, Tokens: config.Tokens, ServerID: config.ServerID, Memory: config.Memory, Fallback: config.Fallback,
 	}}
 	files := plain.NewFiles(plain.Config{
-		Catalog: reader.Catalog(), Replica: replica, Reader: reader, ServerID: config.ServerID, HasHTTPSURL: httpwire.IsHTTPS(config.PublicURL), Redirects: config.Redirects,
+		Catalog: config.Catalog, Replica: replica, Reader: reader, ServerID: config.ServerID, HasHTTPSURL: httpwire.IsHTTPS(config.PublicURL), Redirects: config.Redirects,
 	})
 	pathPrefix := strings.TrimRight(publicURL.Path, "/")
 	serviceRoute := newPlainRoute("", func(r *plain.Request, path string) error {

@@ -83,7 +83,7 @@ func StartServerOn(t testing.TB, listener net.Listener, catalog lookup.Catalog, 
 	stopped := make(chan error)
 	go func() { stopped <- server.Gateway.Serve(ctx, listener) }()
 	server.Stop = sync.OnceFunc(func() {
-		config.Downloader.Close()
+		config.Downloader.(*download.Downloader).Close()
 		server.Transport.CloseIdleConnections()
 		cancel()
 		if err := <-stopped; err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"iter"
 	"math"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
@@ -71,8 +70,8 @@ type File struct {
 	IsRetired bool
 	// IsUnconfirmed means that no freshness certificate covers the epoch of the lookup.
 	IsUnconfirmed bool
-	// ResolvedEpoch is the epoch of the lookup. Only a BulkReader sets it.
-	ResolvedEpoch uint64
+	// SupersededEpoch, if not 0, has replaced or deleted the path. Only a HolderReader sets it.
+	SupersededEpoch uint64
 }
 
 // ListEntry is a file or a subdirectory.
@@ -130,24 +129,11 @@ type Replica interface {
 	IsStaged(id content.ID) bool
 }
 
-// HolderReader is a Catalog that reads from the holders itself. A Gateway with
-// one needs no Downloader.
+// HolderReader is a Catalog that reads from the holders itself, with its own cache and read-ahead.
+// A Gateway with one needs no Downloader.
 type HolderReader interface {
 	// ReadRange writes verified bytes to output and returns their count.
 	ReadRange(ctx context.Context, file File, offset, length int64, output io.Writer) (int64, error)
-}
-
-// RangeRequest is one read of [BulkReader.ReadRanges].
-type RangeRequest struct {
-	File File
-	Span content.Span
-	// Receive gets the verified bytes, or their error, from content.WriteTo.
-	Receive func(content io.WriterTo)
-}
-
-// BulkReader is a HolderReader that reads many ranges with few requests.
-type BulkReader interface {
-	Catalog
-	// ReadRanges calls the Receive of each request, concurrently. If ctx ends or no server answers, it returns without the remaining calls.
-	ReadRanges(ctx context.Context, requests iter.Seq[RangeRequest])
+	// GetCacheStatistics returns the bytes in its cache, and those that it has fetched.
+	GetCacheStatistics() (usedBytes, fetchedBytes int64)
 }

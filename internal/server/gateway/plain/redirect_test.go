@@ -84,6 +84,8 @@ func (r replacingReader) ReadRange(_ context.Context, file lookup.File, _, _ int
 	return int64(byteCount), err
 }
 
+func (replacingReader) GetCacheStatistics() (usedBytes, fetchedBytes int64) { return 0, 0 }
+
 func TestGatewayServesThePathsNewVersionAfterItsReadFindsTheOldOneRetired(t *testing.T) {
 	catalog := gatewaytest.NewCatalog()
 	catalog.Commit("table.csv", []byte("old"))

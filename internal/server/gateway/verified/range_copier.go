@@ -35,6 +35,11 @@ type rangeCopier struct {
 // CopyRange writes a non-empty range of file to output: from this server's copy while that
 // verifies, and the rest from the cache and other holders.
 func (r *Reader) CopyRange(ctx context.Context, file lookup.File, selected content.Span, output io.Writer) error {
+	if r.holderReader != nil {
+		byteCount, err := r.holderReader.ReadRange(ctx, file, selected.Offset, selected.Length, output)
+		r.cacheBytes.Add(float64(byteCount))
+		return err
+	}
 	r.config.Deliveries.RecordSpan(file.Object.ID, selected)
 	c := &rangeCopier{
 		reader: r, ctx: ctx, file: file, output: rateMeter{writer: output},

@@ -55,9 +55,6 @@ func (c *rangeCopier) copyRemotePart() error {
 
 func (c *rangeCopier) copyPiece() error {
 	piece := cache.FindPiece(c.file.Object.Size, c.offset)
-	if prefetcher := c.reader.prefetcher; prefetcher != nil {
-		defer prefetcher.recordRead(c.file, c.offset, c.end)()
-	}
 	if err := c.extendReadAhead(piece.Offset); len(c.readAhead) == 0 {
 		return err
 	}

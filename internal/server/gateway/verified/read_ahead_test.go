@@ -13,18 +13,21 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// distantHolders is a HolderReader that returns zeros after one round trip.
+// distantHolders is a Downloader that returns zeros after one round trip.
 type distantHolders struct {
-	lookup.Catalog
+	verified.Downloader
 	roundTrip    time.Duration
 	fetchedBytes atomic.Int64
 }
 
 var zeroBlock [64 << 10]byte
 
-func (h *distantHolders) ReadRange(_ context.Context, _ lookup.File, _, length int64, output io.Writer) (written int64, err error) {
+func (h *distantHolders) Read(_ context.Context, request download.Request, output io.Writer) (_ download.Result, err error) {
+	length, written := request.Length, int64(0)
 	h.fetchedBytes.Add(length)
 	time.Sleep(h.roundTrip)
 	for written < length && err == nil {
@@ -32,14 +35,14 @@ func (h *distantHolders) ReadRange(_ context.Context, _ lookup.File, _, length i
 		count, err = output.Write(zeroBlock[:min(length-written, int64(len(zeroBlock)))])
 		written += int64(count)
 	}
-	return written, err
+	return download.Result{ByteCount: written}, err
 }
 
 // simulatePlainReads runs readerCount reads of distinct files in simulated time.
 func simulatePlainReads(t *testing.T, cacheBytes int64, readerCount int, size, bytesPerSecond int64) (duration time.Duration, fetchedBytes int64) {
 	synctest.Test(t, func(t *testing.T) {
 		holders := &distantHolders{roundTrip: 200 * time.Millisecond}
-		reader, err := verified.New(verified.Config{Catalog: holders, Cache: cache.Config{Directory: t.TempDir(), CapacityBytes: cacheBytes}})
+		reader, err := verified.New(verified.Config{Catalog: struct{ lookup.Catalog }{gatewaytest.NewCatalog()}, Downloader: holders, Cache: cache.Config{Directory: t.TempDir(), CapacityBytes: cacheBytes}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,12 +1,14 @@
 // Package verified reads ranges of an archive's files from this server's copy, a cache, or the holders.
 // It knows no protocol.
 //
-// Invariant: [Reader.CopyRange] writes no byte that this process has not verified against the manifest's hash.
+// Invariant: [Reader.CopyRange] writes no byte that has not been verified on this machine against the manifest's hash.
 package verified
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"sync/atomic"
 
@@ -33,10 +35,16 @@ type Local interface {
 	ReportDamage(id content.ID)
 }
 
+// Downloader is the part of [download.Downloader] that a Reader uses.
+type Downloader interface {
+	Read(ctx context.Context, request download.Request, output io.Writer) (download.Result, error)
+	ReadWithProof(ctx context.Context, request download.Request, output io.Writer) error
+}
+
 // Config configures a Reader. Catalog is required, and so is Downloader unless Catalog is a [lookup.HolderReader].
 type Config struct {
 	Catalog    lookup.Catalog
-	Downloader *download.Downloader
+	Downloader Downloader
 	// Locator, if set, names the servers that Downloader asks after those of Catalog.Mirrors.
 	Locator download.Locator
 	// Local is nil on a reader's machine.
@@ -61,35 +69,42 @@ type Reader struct {
 	cache  *cache.Cache
 	// replica is nil unless Catalog is one.
 	replica lookup.Replica
-	// prefetcher is nil unless Catalog is a BulkReader.
-	prefetcher *prefetcher
-	blocked    atomic.Pointer[blocklist.List]
+	// holderReader is nil unless Catalog is one. It then does every read.
+	holderReader lookup.HolderReader
+	blocked      atomic.Pointer[blocklist.List]
 	// objectBytes went to verifying clients, diskBytes and cacheBytes to others. holderBytes were fetched.
 	objectBytes, diskBytes, holderBytes, cacheBytes, damagedReads prometheus.Counter
 }
 
 // New returns a Reader. Its owner calls [Reader.StartMaintenance].
 func New(config Config) (*Reader, error) {
-	if _, readsItself := config.Catalog.(lookup.HolderReader); config.Catalog == nil || (config.Downloader == nil && !readsItself) {
+	holderReader, _ := config.Catalog.(lookup.HolderReader)
+	if config.Catalog == nil || (config.Downloader == nil && holderReader == nil) {
 		return nil, errors.New("new verified reader: Catalog and Downloader are required")
 	}
 	config.Memory = cmp.Or(config.Memory, new(bandwidth.Memory))
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	metrics := promauto.With(config.Metrics)
-	readBytes := metrics.NewCounterVec(prometheus.CounterOpts{Name: "mirrormesh_gateway_read_bytes_total", Help: "File bytes read for clients, by source."}, []string{"source"})
+	describeSource := func(source string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "mirrormesh_gateway_read_bytes_total", Help: "File bytes read for clients, by source.", ConstLabels: prometheus.Labels{"source": source}}
+	}
 	r := &Reader{
-		config: config, objectBytes: readBytes.WithLabelValues("object"), diskBytes: readBytes.WithLabelValues("disk"),
-		holderBytes: readBytes.WithLabelValues("holder"), cacheBytes: readBytes.WithLabelValues("cache"),
+		config: config, holderReader: holderReader,
+		objectBytes: metrics.NewCounter(describeSource("object")), diskBytes: metrics.NewCounter(describeSource("disk")), cacheBytes: metrics.NewCounter(describeSource("cache")),
 		damagedReads: metrics.NewCounter(prometheus.CounterOpts{Name: "mirrormesh_gateway_damaged_reads_total", Help: "Reads of a local copy that failed verification."}),
 	}
 	r.replica, _ = config.Catalog.(lookup.Replica)
 	config.Cache.HasProofs = r.replica != nil
 	r.cache = cache.New(config.Cache)
-	if bulk, ok := config.Catalog.(lookup.BulkReader); ok {
-		r.prefetcher = newPrefetcher(bulk, r.cache)
+	getUsedBytes := r.cache.DiskBytes
+	if holderReader == nil {
+		r.holderBytes = metrics.NewCounter(describeSource("holder"))
+	} else {
+		getUsedBytes = func() int64 { usedBytes, _ := holderReader.GetCacheStatistics(); return usedBytes }
+		metrics.NewCounterFunc(describeSource("holder"), func() float64 { _, fetchedBytes := holderReader.GetCacheStatistics(); return float64(fetchedBytes) })
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "mirrormesh_gateway_cache_bytes", Help: "Disk and memory in cached pieces."},
-		func() float64 { return float64(r.cache.DiskBytes()) })
+		func() float64 { return float64(getUsedBytes()) })
 	return r, nil
 }
 
@@ -97,12 +112,4 @@ func New(config Config) (*Reader, error) {
 func (r *Reader) RecordUnverifiedSend(id content.ID, span content.Span, byteCount int64) {
 	r.config.Deliveries.RecordSpan(id, span)
 	r.objectBytes.Add(float64(byteCount))
-}
-
-// Catalog returns the Catalog for clients' lookups. The Reader fetches ahead of those that read what they list.
-func (r *Reader) Catalog() lookup.Catalog {
-	if r.prefetcher == nil {
-		return r.config.Catalog
-	}
-	return r.prefetcher.order
 }

@@ -31,9 +31,6 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 // copyFromHolders writes a non-empty range of file, verified, and returns the length that it wrote.
 func (r *Reader) copyFromHolders(ctx context.Context, file lookup.File, selected content.Span, output io.Writer) (int64, error) {
 	counted := &countingWriter{Writer: output, counter: r.holderBytes}
-	if reader, ok := r.config.Catalog.(lookup.HolderReader); ok {
-		return reader.ReadRange(ctx, file, selected.Offset, selected.Length, counted)
-	}
 	err := r.requestFromHolders(ctx, file, func(request download.Request) error {
 		request.Offset = selected.Offset + counted.byteCount
 		request.Length = selected.Length - counted.byteCount

@@ -59,9 +59,6 @@ func (r *Reader) StartMaintenance() (stop func()) {
 	return func() {
 		cancel()
 		running.Wait()
-		if r.prefetcher != nil {
-			r.prefetcher.close()
-		}
 		r.cache.Close()
 	}
 }

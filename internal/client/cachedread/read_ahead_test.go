@@ -1,10 +1,8 @@
-package verified_test
+package cachedread
 
 import (
-	"context"
-	"fmt"
+	"bytes"
 	"io"
-	"iter"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -12,89 +10,44 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/blockcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
 )
-
-const simulatedRoundTrip = 100 * time.Millisecond
-
-// bulkHolders is a BulkReader over distantHolders.
-type bulkHolders struct {
-	distantHolders
-	files []lookup.File
-	// failsInBulk makes every range of ReadRanges fail. endsInBulk makes it return before it has received one.
-	failsInBulk, endsInBulk bool
-}
-
-type writerToFunc func(io.Writer) (int64, error)
-
-func (f writerToFunc) WriteTo(output io.Writer) (int64, error) { return f(output) }
-
-func (h *bulkHolders) ReadRanges(ctx context.Context, requests iter.Seq[lookup.RangeRequest]) {
-	var reads sync.WaitGroup
-	defer reads.Wait()
-	for request := range requests {
-		if h.endsInBulk {
-			time.Sleep(simulatedRoundTrip)
-			return
-		}
-		reads.Go(func() {
-			request.Receive(writerToFunc(func(output io.Writer) (int64, error) {
-				if h.failsInBulk {
-					time.Sleep(simulatedRoundTrip)
-					return 0, io.ErrUnexpectedEOF
-				}
-				return h.ReadRange(ctx, request.File, request.Span.Offset, request.Span.Length, output)
-			}))
-		})
-	}
-}
 
 // simulation is a Reader of files in simulated time.
 type simulation struct {
-	t *testing.T
-	*verified.Reader
-	holders   *bulkHolders
+	*Reader
+	holders   *distantSource
 	readBytes atomic.Int64
 }
 
 func (s *simulation) readRange(index int, span content.Span) {
 	s.readBytes.Add(span.Length)
-	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
-	defer cancel()
-	if err := s.CopyRange(ctx, s.holders.files[index], span, io.Discard); err != nil {
-		s.t.Errorf("index=%d span=%v: %v", index, span, err)
+	file, t := s.holders.files[index], s.holders.t
+	var actual bytes.Buffer
+	_, err := s.CopyRange(t.Context(), file, model.Range(span), &actual)
+	if err != nil || !bytes.Equal(actual.Bytes(), generateContent(file, span.Offset, span.Length)) {
+		t.Errorf("index=%d span=%v: length=%d err=%v, expected the file's bytes", index, span, actual.Len(), err)
 	}
 }
 
 func (s *simulation) readFile(index int) {
-	s.readRange(index, content.Span{Length: s.holders.files[index].Object.Size})
+	s.readRange(index, content.Span{Length: s.holders.files[index].Size})
 }
 
-// simulate runs read over files of one size, 20 to a directory. It returns the round trips that read took, and the bytes fetched for each byte read.
+// simulate returns the round trips that read took, and the bytes fetched for each byte read.
 func simulate(t *testing.T, fileCount int, size int64, read func(*simulation)) (roundTripCount int, fetchRatio float64) {
 	synctest.Test(t, func(t *testing.T) {
-		catalog := gatewaytest.NewCatalog()
-		holders := &bulkHolders{distantHolders: distantHolders{Catalog: catalog, roundTrip: simulatedRoundTrip}}
-		for index := range fileCount {
-			file := lookup.File{Path: fmt.Sprintf("%03d/%05d", index/20, index), Object: content.Object{ID: content.ID{byte(index), byte(index >> 8)}, Size: size}}
-			holders.files, catalog.Epochs[0][file.Path] = append(holders.files, file), file
-		}
-		reader, err := verified.New(verified.Config{Catalog: holders, Cache: cache.Config{Directory: t.TempDir(), CapacityBytes: 64 << 20}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer reader.StartMaintenance()()
-		s, startedAt := &simulation{t: t, Reader: reader, holders: holders}, time.Now()
+		holders := newDistantSource(t, fileCount, size)
+		s, startedAt := &simulation{Reader: holders.newReader(blockcache.Config{}), holders: holders}, time.Now()
 		read(s)
 		roundTripCount = int(time.Since(startedAt) / simulatedRoundTrip)
 		time.Sleep(time.Minute)
+		synctest.Wait()
 		fetchRatio = float64(holders.fetchedBytes.Load()) / float64(s.readBytes.Load())
-		if reader.Cache().Shrink(0); reader.Cache().DiskBytes() > 0 {
-			t.Errorf("pinnedBytes=%d after the reads, expected none", reader.Cache().DiskBytes())
+		if len(s.fetcher.running) > 0 || s.queue.queuedBytes > 0 || len(s.streams.expected) > 0 {
+			t.Errorf("fetchCount=%d queuedBytes=%d expectedCount=%d after the reads, expected none", len(s.fetcher.running), s.queue.queuedBytes, len(s.streams.expected))
 		}
 	})
 	t.Logf("roundTripCount=%d fetchRatio=%.2f", roundTripCount, fetchRatio)
@@ -131,7 +84,9 @@ func TestPrefetchFollowsSequentialReadsAndNoOthers(t *testing.T) {
 		"files in the order of their listings, with a pause": {fileCount, fileBytes, func(s *simulation) {
 			directories := rand.New(rand.NewPCG(3, 4)).Perm(fileCount / 20)
 			for _, directory := range directories {
-				_ = s.Catalog().List(s.t.Context(), lookup.ListQuery{Directory: fmt.Sprintf("%03d", directory)}, func(lookup.ListEntry) error { return nil })
+				for _, file := range s.holders.files[20*directory:][:20] {
+					s.Order.RecordListed(file)
+				}
 			}
 			for index := range fileCount {
 				if s.readFile(directories[index/20]*20 + index%20); index == 10 {
@@ -140,7 +95,7 @@ func TestPrefetchFollowsSequentialReadsAndNoOthers(t *testing.T) {
 			}
 		}, 50 + 20, 1},
 		"one listed tree among others": {fileCount, fileBytes, func(s *simulation) {
-			_ = s.Catalog().List(s.t.Context(), lookup.ListQuery{Directory: "000", IsRecursive: true}, func(lookup.ListEntry) error { return nil })
+			s.Order.RecordTree(Tree{Directory: "000"})
 			for index := range 20 {
 				s.readFile(index)
 			}
@@ -155,7 +110,41 @@ func TestPrefetchFollowsSequentialReadsAndNoOthers(t *testing.T) {
 			for offset := int64(0); offset < 32<<20; offset += rangeBytes {
 				s.readRange(0, content.Span{Offset: offset, Length: rangeBytes})
 			}
-		}, 30, 1.05},
+		}, 8, 1},
+		"sequential ranges that arrive out of order": {1, 32 << 20, func(s *simulation) {
+			for index := range int64(32 << 20 / rangeBytes) {
+				s.readRange(0, content.Span{Offset: (index ^ index>>1&1) * rangeBytes, Length: rangeBytes})
+			}
+		}, 8, 1},
+		"a column in the middle of a file": {1, 1 << 30, func(s *simulation) {
+			for offset := int64(0); offset < 8<<20; offset += rangeBytes {
+				s.readRange(0, content.Span{Offset: 500<<20 + offset, Length: rangeBytes})
+			}
+		}, 16, 2},
+		"one footer by many readers": {1, 1 << 30, func(s *simulation) {
+			for range 100 {
+				s.readRange(0, content.Span{Offset: 1 << 29, Length: rangeBytes})
+			}
+		}, 1, 0.01},
+		"the header of every large file": {200, 100 << 20, func(s *simulation) {
+			for index := range 200 {
+				s.readRange(index, content.Span{Length: rangeBytes})
+			}
+		}, 200, 1},
+		"many requests in one call": {fileCount, fileBytes, func(s *simulation) {
+			err := s.ReadFiles(s.holders.ctx, func(yield func(model.FileRequest, error) bool) {
+				for _, index := range rand.Perm(fileCount) {
+					yield(model.FileRequest{File: s.holders.files[index], Receive: func(received io.WriterTo) error {
+						byteCount, err := received.WriteTo(io.Discard)
+						s.readBytes.Add(byteCount)
+						return err
+					}}, nil)
+				}
+			}, model.ReadFilesOptions{})
+			if err != nil || s.readBytes.Load() != fileCount*fileBytes {
+				s.holders.t.Errorf("readBytes=%d err=%v, expected all files", s.readBytes.Load(), err)
+			}
+		}, 1, 1},
 		"random short ranges": {1, 10 << 30, func(s *simulation) {
 			for range 500 {
 				s.readRange(0, content.Span{Offset: random.Int64N(10<<30/rangeBytes) * rangeBytes, Length: rangeBytes})
