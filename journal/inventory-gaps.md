@@ -22,7 +22,7 @@ attests ranges of IDs that hold stored files and no missing one. A client can te
 
 **What is not exact.** No bounded message holds every subset of an unbounded set. The limit is 6,144 ranges, 60 KiB, which holds the random loss of any share of the 23,000 files
 of one server among 600 (`TestInventoryCoversExactlyTheStoredObjectsAfterRandomLosses`). Past it the count was too low, until [the ranges were fetched by hash](retained-ranges-by-hash.md).
-Past 256 runs, adjacent incomplete shards share one range.
+Past 256 runs, adjacent incomplete shards shared one range, until [the pages](inventory-pages.md).
 
 **Kept on purpose.** Up to 16 files that are newer than every stored one are still listed by ID. The status counts by shard, so a holder with a gap counts
 for none of that shard's files there, unless the shard would be at risk: such shards are counted by file, since `status` otherwise

@@ -1,5 +1,7 @@
 # Retained ranges that do not fit are fetched by hash
 
+[Pages on demand](inventory-pages.md) replaced this design. It is in commit 242c180e.
+
 **Problem.** An attestation held at most 6,144 [retained ranges](inventory-gaps.md). After more scattered losses, a server stopped claiming files that it stored, and `holders` and `status`
 reported them without a holder. `TestInventoryCoversExactlyTheStoredObjectsPastTheInlineRanges` failed at the 6,145th stored file.
 

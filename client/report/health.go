@@ -71,6 +71,8 @@ func (r Repair) SummarizeHealth() string {
 	switch {
 	case r.IsStarting:
 		return "The archive's health is not known yet."
+	case r.UnknownFileCount > 0:
+		return "Up to " + formatQuantity(r.AtRiskFileCount, "file is", "files are") + " at risk."
 	case r.AtRiskFileCount > 0:
 		return formatQuantity(r.AtRiskFileCount, "file is", "files are") + " at risk."
 	}
@@ -92,6 +94,7 @@ func (r Repair) ExplainHealth() (sentences []string) {
 		sentences = append(sentences, "Files with equal content count once.")
 	}
 	addSentence(r.NoHolderFileCount, "file has", "files have", " no audited holder, and may be unreadable until one returns.")
+	addSentence(r.UnknownFileCount, "file has", "files have", " an unknown number of holders, since a mirror has not sent a part of its inventory.")
 	addSentence(r.countBelowTarget(), "safe file is", "safe files are", fmt.Sprintf(" below the target of %d.", r.HolderTarget))
 	addSentence(r.NewFileCount, "new file awaits its", "new files await their", " first audit.")
 	return sentences

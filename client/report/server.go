@@ -48,4 +48,6 @@ type Holders struct {
 	Holders              []Server `json:"holders"`
 	OperatorCount        int      `json:"operator_count"`
 	ClaimedOperatorCount int      `json:"claimed_operator_count"`
+	// UnknownOperatorCount further operators may be holders: their servers did not send the part of their inventory that decides it.
+	UnknownOperatorCount int `json:"unknown_operator_count,omitempty"`
 }

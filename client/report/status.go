@@ -81,6 +81,9 @@ type Repair struct {
 	// Of the files at risk, NoHolderFileCount have no holder, and CopiedFileCount lack only audits of their new copies.
 	NoHolderFileCount int64 `json:"no_holder_file_count"`
 	CopiedFileCount   int64 `json:"copied_file_count"`
+	// Of the files at risk, UnknownFileCount may have more holders than are counted, since a server has not sent
+	// a part of its inventory. They are not among those without a holder.
+	UnknownFileCount int64 `json:"unknown_file_count,omitempty"`
 	// NewFileCount files have too few holders, but are not at risk, since their first audits are not due.
 	NewFileCount int64 `json:"new_file_count"`
 	// LacksOperators means that fewer than SafeHolderCount operators have a verified server.

@@ -30,6 +30,9 @@ holders within a minute; until then it is only claimed.`,
 				return global.printResult(command, report, func(output io.Writer) {
 					printLine(output, "blake3:%s (%s)", report.BLAKE3, formatBytes(report.Size))
 					printLine(output, "Operators: %d with an audited copy, %d that claim one", report.OperatorCount, report.ClaimedOperatorCount)
+					if report.UnknownOperatorCount > 0 {
+						printLine(output, "Unknown: %d more may have an audited copy, but did not send that part of their inventory", report.UnknownOperatorCount)
+					}
 					if len(report.Holders) > 0 {
 						printLine(output, "")
 						printServerTable(output, report.Holders)

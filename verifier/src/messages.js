@@ -150,6 +150,7 @@ export const attestation = structure({
     incomplete: optional(nonEmptyShardSet),
     gaps: optional(list(tuple({ firstShard: uint32, firstEpoch: uint64, lastEpoch: uint64 }))),
     retained: optional(bytes()),
+    pageRoot: optionalHash,
   }),
   verdicts: optional(list(verdict)),
   repairs: optional(list(repair)),

@@ -116,7 +116,8 @@ func (r *record) countVerdicts(buffer []*auditorSlot, now time.Time, policy *mem
 
 // computeAudited returns the part of the latest inventory that a majority has sampled. laggingCount auditors
 // cannot sample newer epochs. If the others are no majority, an epoch counts once all of them have sampled it.
-func (r *record) computeAudited(votes *tally, laggingCount, shardBits int) attestation.Inventory {
+// It also returns the claims of which that part is the intersection, if one of them has a gap.
+func (r *record) computeAudited(votes *tally, laggingCount, shardBits int) (attestation.Inventory, []auditedClaim) {
 	sampled := make([]*auditorSlot, 0, maxSlotCount)
 	for _, s := range votes.passes {
 		if found := r.claims.find(s.digest); found != nil {
@@ -127,7 +128,7 @@ func (r *record) computeAudited(votes *tally, laggingCount, shardBits int) attes
 		}
 	}
 	if len(sampled) <= votes.voteCount/2 {
-		return attestation.Inventory{}
+		return attestation.Inventory{}, nil
 	}
 	fullMajority := r.countCurrentSlots()/2 + 1
 	majority := min(len(sampled), fullMajority)
@@ -138,11 +139,15 @@ func (r *record) computeAudited(votes *tally, laggingCount, shardBits int) attes
 	slices.SortFunc(sampled, func(a, b *auditorSlot) int { return cmp.Compare(b.sampled.order, a.sampled.order) })
 	audited := r.intersectClaims(sampled[:majority], shardBits)
 	audited.Epoch = epoch
+	var claims []auditedClaim
+	if !audited.Incomplete.IsEmpty() {
+		claims = copyAuditedClaims(r.intersection.claims)
+	}
 	if majority < fullMajority {
 		// A handover keeps a server verified with fewer votes, but makes no new claim count.
-		return audited.Intersect(&r.status.Audited, shardBits)
+		return audited.Intersect(&r.status.Audited, shardBits), appendEarlierClaims(claims, r.status)
 	}
-	return audited
+	return audited, claims
 }
 
 // intersection is what several claims of one server all cover.

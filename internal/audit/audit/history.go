@@ -26,9 +26,9 @@ type claim struct {
 	// order is higher for a newer claim of the same server.
 	order      uint64
 	replacedAt time.Time
-	// unretained is the claim without its retained ranges, which an auditor samples if it could not fetch them.
-	// Its order is 0, so it counts only if too few auditors have sampled more. It is nil without such ranges.
-	unretained *claim
+	// unpaged is the claim without its pages, which an auditor samples if it could not fetch one.
+	// Its order is 0, so it counts only if too few auditors have sampled more. It is nil without pages.
+	unpaged *claim
 }
 
 // claimHistory holds a server's recent claims, oldest first, so that a pass can be matched with
@@ -46,10 +46,10 @@ func (h *claimHistory) add(inventory *attestation.Inventory, now time.Time) {
 		last.replacedAt, next.order = now, last.order+1
 	}
 	next.digest = inventory.Digest()
-	if len(inventory.Retained) > 0 {
-		next.unretained = &claim{inventory: *inventory}
-		next.unretained.inventory.Retained = nil
-		next.unretained.digest = next.unretained.inventory.Digest()
+	if inventory.PageRoot != (signing.Hash{}) {
+		next.unpaged = &claim{inventory: *inventory}
+		next.unpaged.inventory.PageRoot = signing.Hash{}
+		next.unpaged.digest = next.unpaged.inventory.Digest()
 	}
 	*h = append(slices.Delete(*h, 0, max(len(*h)+1-maxClaimCount, 0)), next)
 }
@@ -65,8 +65,8 @@ func (h claimHistory) find(digest attestation.ClaimDigest) *claim {
 		if c.digest == digest {
 			return c
 		}
-		if c.unretained != nil && c.unretained.digest == digest {
-			return c.unretained
+		if c.unpaged != nil && c.unpaged.digest == digest {
+			return c.unpaged
 		}
 	}
 	return nil

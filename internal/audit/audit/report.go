@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
@@ -25,10 +27,12 @@ func DescribeServers(snapshot *Snapshot, statuses ...*ServerStatus) []protocol.S
 }
 
 // DescribeHolders returns the public form of the holders of a live file that was added in addedEpoch.
-func DescribeHolders(snapshot *Snapshot, object content.Object, addedEpoch uint64) protocol.HoldersReport {
-	holders := snapshot.Holders(object.ID, addedEpoch)
+func DescribeHolders(resolver *Resolver, object content.Object, addedEpoch uint64) protocol.HoldersReport {
+	snapshot := resolver.Snapshot
+	holders, unknown := resolver.FindHolders(object.ID, addedEpoch)
 	return protocol.HoldersReport{
 		BLAKE3: object.ID, Size: object.Size, Holders: DescribeServers(snapshot, holders...),
 		OperatorCount: CountOperators(holders), ClaimedOperatorCount: CountOperators(snapshot.Claimants(object.ID)),
+		UnknownOperatorCount: CountOperators(slices.Concat(holders, unknown)) - CountOperators(holders),
 	}
 }

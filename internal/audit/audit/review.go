@@ -47,7 +47,7 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 		}
 	}
 	if status.State == Verified {
-		status.Audited = r.computeAudited(&votes, t.countLaggingPasses(votes.passes), t.policy.ShardBits)
+		status.Audited, status.auditedClaims = r.computeAudited(&votes, t.countLaggingPasses(votes.passes), t.policy.ShardBits)
 		// A valid attestation may name shards past the policy's, which pass every audit since they have no files.
 		status.Audited.Shards = t.allShards.Intersect(status.Audited.Shards)
 	}
@@ -199,5 +199,6 @@ func (s *ServerStatus) inheritTimes(previous *ServerStatus, passes []*auditorSlo
 func isEquivalent(a, b *ServerStatus) bool {
 	return a != nil && a.State == b.State && a.Link == b.Link && a.PublicURL == b.PublicURL && a.Full == b.Full && a.Draining == b.Draining && a.ShardFlags == b.ShardFlags &&
 		a.Claimed.Epoch == b.Claimed.Epoch && a.Audited.Epoch == b.Audited.Epoch &&
-		a.Claimed.HasSameClaim(&b.Claimed) && a.Audited.HasSameClaim(&b.Audited) && slices.Equal(a.Repairs, b.Repairs)
+		a.Claimed.HasSameClaim(&b.Claimed) && a.Audited.HasSameClaim(&b.Audited) &&
+		slices.EqualFunc(a.auditedClaims, b.auditedClaims, func(a, b auditedClaim) bool { return a.digest == b.digest }) && slices.Equal(a.Repairs, b.Repairs)
 }

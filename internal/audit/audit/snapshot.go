@@ -64,6 +64,7 @@ type ServerStatus struct {
 	Epoch uint64
 	// Claimed is the latest attested inventory; it is empty for an excluded or removed server.
 	// Audited is the part of it that counts; it is empty unless the server is verified.
+	// In a shard with a gap both may cover too little. A [Resolver] is exact.
 	Claimed, Audited attestation.Inventory
 	Repairs          []attestation.Repair
 	Full, Draining   bool
@@ -73,6 +74,8 @@ type ServerStatus struct {
 	// OperatorIndex plus mergedOffset is the operator that the server counts for as a holder,
 	// and OperatorIndex plus auditingOffset the one that it counts for in audits.
 	mergedOffset, auditingOffset int
+	// auditedClaims decide the files in the gaps of Audited. If there are none, Audited itself does.
+	auditedClaims []auditedClaim
 }
 
 // AuditingOperator returns the operator that the server counts for in audits. Operators of one
@@ -89,6 +92,8 @@ type Snapshot struct {
 	// or Draining changes. Snapshots of one node with equal generations differ only in times,
 	// counts, epochs of attestations and reasons.
 	Generation uint64
+	// FetchPage serves a [Resolver]. The owner of the tracker sets it before it shares the snapshot. It may be nil.
+	FetchPage PageFetcher
 
 	shardBits int
 	blocks    []*claimBlock
@@ -130,7 +135,8 @@ func (s *Snapshot) Find(key signing.PublicKey) *ServerStatus {
 func (s *Snapshot) GetShard(id content.ID) uint32 { return content.Shard(id, s.shardBits) }
 
 // Holders returns the audited holders of the live file id, in membership order.
-// Several may belong to one operator: count them with [CountOperators].
+// Several may belong to one operator: count them with [CountOperators]. It does no I/O and may omit
+// a holder with a gap, so a count for users comes from [Resolver.FindHolders].
 func (s *Snapshot) Holders(id content.ID, addedEpoch uint64) []*ServerStatus {
 	shard := content.Shard(id, s.shardBits)
 	return s.selectClaimants(shard, func(status *ServerStatus) bool {

@@ -29,6 +29,8 @@ type progress struct {
 	suspectUntil time.Time
 	// baseline is the part of the last passed inventory that the server has claimed ever since.
 	baseline attestation.Inventory
+	// unresolved is decided first in the next audit.
+	unresolved *unresolvedFile
 	// failedRead is repeated until it passes. publicFailureCount counts the failed audits in a row.
 	failedRead         *publicRead
 	publicFailureCount int
@@ -249,7 +251,7 @@ func (s *Service) forwardChallenge(server int, d *auditAssignment, auditor int, 
 	valid := slices.DeleteFunc(slices.Clone(samples), func(sample challenge.Sample) bool {
 		record, isValid := s.lookUpSample(sample)
 		return !isValid || !slices.ContainsFunc(claims, func(claim attestation.Inventory) bool {
-			return claim.Covers(sample.ID, record.AddedEpoch, policy.ShardBits)
+			return claim.Covers(sample.ID, record.AddedEpoch, policy.ShardBits) || attestation.NeedsPages(&claim, sample.ID, record.AddedEpoch, policy.ShardBits)
 		})
 	})
 	if len(valid) > 0 {

@@ -229,6 +229,8 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 	} else {
 		a.duplicate = nil
 	}
+	exact := statement.Inventory
+	statement.Inventory = s.Pages.paginate(exact)
 	verified, err := attestation.Sign(s.config.Key, s.config.ArchiveID, statement)
 	if err != nil {
 		if now.Sub(a.failedAt) >= s.config.Policy.AttestationInterval {
@@ -241,9 +243,9 @@ func (s *Service) signStatement(statement attestation.Statement, now time.Time) 
 		a.firstSequence = statement.Sequence
 	}
 	isUrgent := a.hasRetraction || isReached(a.floodAt, now)
-	a.last, a.signedAt = verified.Statement(), now
+	statement.Inventory = exact // Later statements are compared with this form.
+	a.last, a.signedAt = &statement, now
 	a.dueAt, a.floodAt, a.hasRetraction = time.Time{}, time.Time{}, false
 	s.metrics.attestations.Inc()
-	s.Retained.addRanges(statement.Inventory.Retained)
 	s.config.Gossip.PublishAttestation(verified, isUrgent)
 }

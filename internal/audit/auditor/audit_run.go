@@ -37,6 +37,7 @@ type auditRun struct {
 	// inventory is the target's, up to epoch, which is this server's own.
 	inventory attestation.Inventory
 	epoch     uint64
+	claim     *claimReader
 
 	// outcome stays zero if this server could not judge. failed is the challenge behind a failure.
 	outcome      attestation.Outcome
@@ -62,18 +63,16 @@ func listSamples(probes []probe) []challenge.Sample {
 	return samples
 }
 
-func (e *auditRun) prepare() {
+func (e *auditRun) prepare(ctx context.Context) {
 	e.random = newPrivateRandom()
 	e.epoch = e.service.config.Ledger.Current().Header.Epoch
 	e.inventory = e.target.Statement.Inventory
 	e.inventory.Epoch = min(e.inventory.Epoch, e.epoch)
-	if e.inventory.Retained.IsHash() { // The pass must not name files that it could not sample.
-		e.inventory.Retained = nil
-	}
+	e.claim = newClaimReader(ctx, e)
 }
 
 func (e *auditRun) run(ctx context.Context) {
-	e.prepare()
+	e.prepare(ctx)
 	if membership.GetGeneration(e.target.Statement.Epoch) != membership.GetGeneration(e.epoch) {
 		e.err = errOtherGeneration
 		return
@@ -85,6 +84,7 @@ func (e *auditRun) run(ctx context.Context) {
 	if !e.checkDeferredSamples() {
 		return
 	}
+	reopenUnresolved(e)
 	covered := e.service.files.selectCovered(&e.inventory, e.inventory.Shards)
 	reads, err := e.drawPublicReads(covered)
 	e.err = err
@@ -105,6 +105,9 @@ func (e *auditRun) run(ctx context.Context) {
 		e.askRequiredFiles(ctx, &e.checks.Repairs)
 	}
 	reader.Wait()
+	if e.unresolved = e.claim.unresolved.Load(); e.unresolved != nil { // The pass must not name files that it could not sample.
+		e.inventory.PageRoot = signing.Hash{}
+	}
 	switch {
 	case ctx.Err() != nil:
 		e.outcome = 0
@@ -134,7 +137,7 @@ func (e *auditRun) askOpenSamples(ctx context.Context) bool {
 			e.err = err
 			return false
 		case !found || !isValidSample(record, sample):
-		case e.inventory.Covers(sample.ID, record.AddedEpoch, e.service.config.Policy.ShardBits):
+		case e.claim.covers(sample.ID, record.AddedEpoch):
 			probes = append(probes, probe{sample, record.Object.Size})
 		default:
 			e.requireRecovery(&e.service.config.Policy, e.startedAt)

@@ -34,8 +34,8 @@ import (
 // its response an encoded [challenge.SignedResponse]. A POST to [challenge.Route] has the same bodies.
 const MethodChallenge = "audit.challenge/1"
 
-// methodRetained is the peer method with the bodies of [attestation.RetainedRoute].
-const methodRetained = "audit.retained/1"
+// methodPage is the peer method with the bodies of [attestation.PageRoute].
+const methodPage = "audit.inventory/1"
 
 // The one-way peer methods.
 const (

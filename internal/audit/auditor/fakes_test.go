@@ -308,9 +308,6 @@ func (g *fakeGossip) PublishAttestation(verified attestation.Verified, urgent bo
 		verified = g.server.signAttestation(statement)
 	}
 	g.server.mesh.recordAttestation(verified)
-	if len(verified.Statement().Inventory.Retained) > 0 { // Peers get only what is in the payload.
-		verified = attestation.VerifyBatch(g.server.mesh.archive.ID, []attestation.Signed{verified.Signed()})[0]
-	}
 	g.server.mesh.broadcast(g.server, urgent, func(peer *fakeGossip) { peer.receive(verified) })
 }
 

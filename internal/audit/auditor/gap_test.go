@@ -3,6 +3,7 @@
 package auditor
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
 
 // publishAroundGap certifies files in epochs 2 and 3. Server 0 lacks those of epoch 2, and attests that gap for every shard.
@@ -110,6 +112,106 @@ func TestRestartKeepsTheDurationOfAnUnverifiedServer(t *testing.T) {
 	})
 }
 
+// newHalfRanges returns rangeCount ranges that hold the lower half of the IDs, each without its last trimmedCount prefixes.
+func newHalfRanges(rangeCount, trimmedCount uint64) attestation.IDRanges {
+	var ranges []attestation.IDRange
+	for index, width := uint64(0), (1<<63)/rangeCount; index < rangeCount; index++ {
+		ranges = append(ranges, attestation.IDRange{First: index * width, Last: (index+1)*width - 1 - trimmedCount})
+	}
+	return attestation.EncodeIDRanges(ranges)
+}
+
+// retainFiles makes server attest retained, and store those of files that it holds.
+func (m *testMesh) retainFiles(server int, retained attestation.IDRanges, files []testFile) (stored []testFile) {
+	m.servers[server].holdings.edit(func(h *fakeHoldings) {
+		gap := attestation.EpochRange{First: 2, Last: 2}
+		h.isSilent, h.gaps, h.retained = true, map[uint32]attestation.EpochRange{0: gap, 1: gap, 2: gap, 3: gap}, retained
+		for _, file := range files {
+			if retained.Contains(file.object.ID) {
+				h.files[file.object.ID], stored = file, append(stored, file)
+			}
+		}
+	})
+	return stored
+}
+
+func TestLargeInventoriesOfOtherServersHideNoHolder(t *testing.T) {
+	runMesh(t, 10, func(m *testMesh) {
+		files, _ := m.publishAroundGap()
+		for server := 2; server < 10; server++ {
+			m.retainFiles(server, newHalfRanges(1<<16, uint64(server)), files)
+		}
+		time.Sleep(time.Minute)
+		stored := m.retainFiles(0, newHalfRanges(1<<16, 0), files)
+		time.Sleep(2 * time.Minute)
+		for _, file := range stored {
+			if !m.isHolder(1, 0, file) {
+				m.t.Errorf("server 0 is no holder of id=%s, which it stores", file.object.ID)
+			}
+		}
+	})
+}
+
+func TestHolderIsUnknownWithoutItsPages(t *testing.T) {
+	for name, isCutOff := range map[string]func(server int) bool{
+		"from the observer":  func(server int) bool { return server == 1 },
+		"from most auditors": func(server int) bool { return server != 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMesh(t, 4, func(m *testMesh) {
+				files, _ := m.publishAroundGap()
+				m.network.SetFilter(func(from, to signing.PublicKey, method string) bool {
+					return method != methodPage || !isCutOff(m.findIndex(from)+m.findIndex(to))
+				})
+				stored := m.retainFiles(0, newHalfRanges(1<<16, 0), files)
+				time.Sleep(3 * time.Minute)
+				describeHolders := func() (operatorCount, unknownCount int) {
+					report := audit.DescribeHolders(audit.NewResolver(m.t.Context(), m.servers[1].service.Snapshot(), audit.QueryWaitLimit), stored[0].object, 2)
+					return report.OperatorCount, report.UnknownOperatorCount
+				}
+				if operatorCount, unknownCount := describeHolders(); operatorCount != 3 || unknownCount != 1 {
+					m.t.Errorf("operatorCount=%d unknownCount=%d, expected 3 and 1", operatorCount, unknownCount)
+				}
+				m.network.SetFilter(func(_, _ signing.PublicKey, _ string) bool { return true })
+				time.Sleep(2 * time.Minute)
+				if operatorCount, unknownCount := describeHolders(); operatorCount != 4 || unknownCount != 0 {
+					m.t.Errorf("operatorCount=%d unknownCount=%d with the pages, expected 4 and 0", operatorCount, unknownCount)
+				}
+			})
+		})
+	}
+}
+
+// The server claims one file that it lacks, and sends every page but the one that claims it.
+func TestWithheldPageCostsTheCreditOfAllPages(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		files, _ := m.publishAroundGap()
+		retained := newHalfRanges(1<<16, 0)
+		stored := m.retainFiles(0, retained, files)
+		attested, pages := attestation.Paginate(m.servers[0].holdings.Inventory(), m.archive.Genesis.Policy.ShardBits)
+		var leaf signing.Hash
+		_, _ = attestation.ResolveCoverage(&attested, stored[0].object.ID, 2, m.archive.Genesis.Policy.ShardBits, func(hash signing.Hash) (*attestation.Page, error) {
+			leaf = hash
+			return attestation.ParsePage(hash, pages[hash])
+		})
+		m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles(stored[:1]) })
+		service := m.servers[0].service
+		service.config.Network.Handle(methodPage, transport.Options{MaxBytes: attestation.MaxPageRequestBytes}, func(ctx context.Context, from signing.PublicKey, encoded []byte) ([]byte, error) {
+			if request, _ := signing.Decode[attestation.PageRequest](encoded); request.Hash == leaf {
+				return nil, errUnknownPage
+			}
+			return service.Pages.handlePeerRequest(ctx, from, encoded)
+		})
+		time.Sleep(30 * time.Minute)
+		m.checkThroughout(5*time.Minute, func() error {
+			if m.isHolder(1, 0, stored[1]) {
+				return errors.New("the server is an audited holder of a file in its pages")
+			}
+			return nil
+		})
+	})
+}
+
 // The server retains half of the IDs of its gap, and stores the files among them or does not.
 func TestRetainedFilesAreSampledAndCredited(t *testing.T) {
 	for _, test := range []struct {
@@ -119,14 +221,10 @@ func TestRetainedFilesAreSampledAndCredited(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runMesh(t, 4, func(m *testMesh) {
 				files, later := m.publishAroundGap()
-				var ranges []attestation.IDRange
-				for index, width := uint64(0), (1<<39)/test.rangeCount; index < test.rangeCount; index++ {
-					ranges = append(ranges, attestation.IDRange{First: index * width, Last: (index+1)*width - 1})
-				}
-				retained := attestation.EncodeIDRanges(ranges)
-				if test.isWithheld { // Only server 1 gets the ranges, so most auditors sample none of their files.
+				retained := newHalfRanges(test.rangeCount, 0)
+				if test.isWithheld { // Only server 1 gets the pages, so most auditors sample none of their files.
 					m.network.SetFilter(func(from, to signing.PublicKey, method string) bool {
-						return method != methodRetained || m.findIndex(from)+m.findIndex(to) == 1
+						return method != methodPage || m.findIndex(from)+m.findIndex(to) == 1
 					})
 				}
 				m.servers[0].holdings.edit(func(h *fakeHoldings) {

@@ -25,7 +25,7 @@ func (s *Service) startMeasurementIfDue(ctx context.Context, server int, d *audi
 	meter, ownMbit := d.meter, snapshot.Members.Servers[snapshot.Find(s.key).Index].LinkMbit
 	e := &auditRun{service: s, target: s.tracker.getTarget(server), timeout: s.config.Policy.AuditTimeout}
 	s.startTask(func() completion {
-		e.prepare()
+		e.prepare(ctx)
 		e.measureLink(ctx, &meter, member.LinkMbit, ownMbit)
 		return func(time.Time) { d.meter = meter }
 	})

@@ -326,7 +326,8 @@ func (m *testMesh) keepState(duration time.Duration, expected audit.State, targe
 
 // isHolder reports whether observer counts target as an audited holder of file.
 func (m *testMesh) isHolder(observer, target int, file testFile) bool {
-	holders := m.servers[observer].service.Snapshot().Holders(file.object.ID, m.epoch.records[file.object.ID].AddedEpoch)
+	resolver := audit.NewResolver(m.t.Context(), m.servers[observer].service.Snapshot(), audit.QueryWaitLimit)
+	holders, _ := resolver.FindHolders(file.object.ID, m.epoch.records[file.object.ID].AddedEpoch)
 	return slices.ContainsFunc(holders, func(status *audit.ServerStatus) bool { return status.Index == target })
 }
 

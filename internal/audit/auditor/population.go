@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // population is the files that samples are drawn from: those of shards that were added after afterEpoch, and those of parts.
@@ -52,9 +53,9 @@ func (f fileSelector) selectRetained(inventory *attestation.Inventory, shard uin
 	return inventory.Retained.Select(attestation.GetShardRange(shard, f.config.Policy.ShardBits))
 }
 
-// findEmptyGap returns the gap of shard, or the zero value if inventory retains files in it, which must be sampled too.
+// findEmptyGap returns the gap of shard, or the zero value if inventory may retain files in it, which must be sampled too.
 func (f fileSelector) findEmptyGap(inventory *attestation.Inventory, shard uint32) attestation.EpochRange {
-	if len(f.selectRetained(inventory, shard)) > 0 {
+	if inventory.PageRoot != (signing.Hash{}) || len(f.selectRetained(inventory, shard)) > 0 {
 		return attestation.EpochRange{}
 	}
 	return inventory.FindGap(shard)
@@ -88,7 +89,7 @@ func (f fileSelector) selectGrowth(inventory, baseline *attestation.Inventory) p
 	for _, shard := range f.listShards(baseline.Incomplete.Intersect(shards), 0) {
 		filled := baseline.FindGap(shard)
 		filled.Last = min(filled.Last, baseline.Epoch, inventory.Epoch, f.config.Ledger.ShardSummary(shard).LastAddedEpoch)
-		if bytes.Equal(f.selectRetained(inventory, shard), f.selectRetained(baseline, shard)) {
+		if inventory.PageRoot == baseline.PageRoot && bytes.Equal(f.selectRetained(inventory, shard), f.selectRetained(baseline, shard)) {
 			p.addParts(shard, filled, inventory.FindGap(shard))
 		} else {
 			p.addParts(shard, filled, f.findEmptyGap(inventory, shard))

@@ -68,7 +68,7 @@ func (e *auditRun) readPublicURL(ctx context.Context, reads []publicRead) (*publ
 	s, mirror := e.service, e.describeMirror()
 	for _, read := range reads {
 		record, isLive := s.lookUpSample(challenge.Sample{ID: read.id})
-		if !isLive || record.IsStaged() || !e.inventory.Covers(read.id, record.AddedEpoch, s.config.Policy.ShardBits) {
+		if !isLive || record.IsStaged() || !e.claim.covers(read.id, record.AddedEpoch) {
 			continue
 		}
 		query := download.ObjectQuery{Object: record.Object, Span: read.span}

@@ -34,7 +34,7 @@ func (e *auditRun) drawObject(p population, byByte bool) (content.Object, bool, 
 			shards, epochs = []uint32{part.shard}, part.epochs
 		}
 		record, found, err := e.service.config.Ledger.SampleObject(e.random, shards, epochs.First-1, epochs.Last, byByte)
-		if err != nil || (found && e.inventory.Covers(record.Object.ID, record.AddedEpoch, e.service.config.Policy.ShardBits)) || (!found && len(p.shards) > 0) {
+		if err != nil || (found && e.claim.covers(record.Object.ID, record.AddedEpoch)) || (!found && len(p.shards) > 0) {
 			return record.Object, found, err
 		}
 	}
@@ -83,7 +83,7 @@ func (e *auditRun) drawNewlyClaimed(probes []probe) ([]probe, error) {
 		if err != nil {
 			return nil, err
 		}
-		if found && record.IsLive() && e.inventory.Covers(id, record.AddedEpoch, policy.ShardBits) {
+		if found && record.IsLive() && e.claim.covers(id, record.AddedEpoch) {
 			probes = append(probes, e.drawChunk(record.Object))
 		}
 	}

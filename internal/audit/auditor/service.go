@@ -24,7 +24,7 @@ import (
 
 // Service runs one server's attestations and audits. Its methods are safe for concurrent use.
 type Service struct {
-	Retained RetainedServer
+	Pages PageServer
 
 	config      Config
 	key         signing.PublicKey
@@ -45,9 +45,9 @@ type Service struct {
 	canSign                             atomic.Bool
 	needsScrub, isScrubbing, isFetching atomic.Bool
 
-	files   fileSelector
-	tracker sharedTracker
-	fetcher *retainedFetcher
+	files      fileSelector
+	tracker    sharedTracker
+	pageClient pageClient
 	// The goroutine of Run owns the rest.
 	schedule      schedule
 	attester      attester
@@ -74,8 +74,7 @@ func New(config Config) (*Service, error) {
 		tracker:  sharedTracker{tracker: audit.NewTracker(config.Ledger.Current().Members, config.Policy)},
 		schedule: newSchedule(config.Policy), attester: newAttester(config.Policy),
 	}
-	s.files, s.fetcher = fileSelector{&s.config}, newRetainedFetcher(s)
-	s.Retained = newRetainedServer(s)
+	s.files, s.pageClient, s.Pages = fileSelector{&s.config}, newPageClient(s), newPageServer(s)
 	failures, err := loadFailures(config.DataDirectory)
 	if err != nil {
 		s.logger.Warn("ignoring the stored protocol violations", "file", failureFileName, "error", err)
@@ -96,7 +95,7 @@ func New(config Config) (*Service, error) {
 	config.Network.Handle(methodReferReport, transport.Options{MaxBytes: maxOneWayBytes}, s.handleReportReferral)
 	config.Network.Handle(methodReceiptSample, transport.Options{MaxBytes: maxOneWayBytes}, s.handleReceiptSample)
 	config.Network.Handle(methodWitness, transport.Options{MaxBytes: maxWitnessQueryBytes}, s.handleWitnessQuery)
-	config.Network.Handle(methodRetained, transport.Options{MaxBytes: attestation.MaxRetainedRequestBytes}, s.Retained.handlePeerRequest)
+	config.Network.Handle(methodPage, transport.Options{MaxBytes: attestation.MaxPageRequestBytes}, s.Pages.handlePeerRequest)
 	return s, nil
 }
 
@@ -136,7 +135,6 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	defer s.canSign.Store(false)
 	s.workers.Go(func() { s.runTracker(ctx) })
-	s.workers.Go(func() { s.fetcher.run(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

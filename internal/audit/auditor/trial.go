@@ -16,7 +16,7 @@ import (
 
 // runTrial takes plan.Period. It sets responseTime.
 func (e *auditRun) runTrial(ctx context.Context, plan audit.TrialPlan) audit.TrialResult {
-	e.prepare()
+	e.prepare(ctx)
 	s := e.service
 	probes, challenges, witnesses := e.drawTrialProbes(plan)
 	trial, startedAt := audit.NewWitnessTrial(e.random, challenges, plan.Period), time.Now()
@@ -35,12 +35,16 @@ func (e *auditRun) runTrial(ctx context.Context, plan audit.TrialPlan) audit.Tri
 	if suspectIndex >= 0 {
 		result.Suspect = probes[suspectIndex].sample.ID
 	}
-	claimed := s.Snapshot().Servers[e.target.Status.Index].Claimed
+	if unresolved := e.claim.unresolved.Load(); unresolved != nil { // A withheld page must not exempt its files from trials.
+		result.IsIncomplete, result.Suspect = true, unresolved.id
+	}
+	resolver := audit.NewResolver(ctx, s.Snapshot(), s.config.Policy.AuditTimeout)
+	server := resolver.Snapshot.Servers[e.target.Status.Index]
 	for index, p := range probes {
 		if !challenges[index].IsUnproven {
 			continue
 		}
-		if record, isLive := s.lookUpSample(p.sample); isLive && claimed.Covers(p.sample.ID, record.AddedEpoch, s.config.Policy.ShardBits) {
+		if record, isLive := s.lookUpSample(p.sample); isLive && resolver.CheckClaimed(server, p.sample.ID, record.AddedEpoch) != audit.NotCovered {
 			result.IsIncomplete, result.Suspect = true, p.sample.ID
 			break
 		}
@@ -76,7 +80,7 @@ func (e *auditRun) drawTrialProbes(plan audit.TrialPlan) (probes []probe, challe
 		return nil, nil, nil
 	}
 	isEligible := func(record *ledger.ObjectRecord) bool {
-		return record.IsLive() && record.Object.Size > 0 && e.inventory.Covers(record.Object.ID, record.AddedEpoch, shardBits)
+		return record.IsLive() && record.Object.Size > 0 && e.claim.covers(record.Object.ID, record.AddedEpoch)
 	}
 	addProbe := func(object content.Object, shard audit.TrialShard) {
 		probes = append(probes, e.drawChunk(object))

@@ -128,9 +128,7 @@ func (s *Service) updateSnapshot() {
 	tracker := s.tracker.tracker
 	tracker.SetMembers(s.config.Ledger.Current().Members)
 	for _, verified := range taken.attestations {
-		if !s.fetcher.takeIfHashed(verified) {
-			tracker.ObserveAttestation(verified, now)
-		}
+		tracker.ObserveAttestation(verified, now)
 		if verified.Signer() == s.key && verified.Statement().Incarnation != s.incarnation {
 			s.inbox.add(func(queued *events) { queued.duplicate = verified.Statement() })
 		}
@@ -144,6 +142,7 @@ func (s *Service) updateSnapshot() {
 	}
 	previous := s.view.Load()
 	next := &view{snapshot: tracker.Update(now), changed: previous.changed}
+	next.snapshot.FetchPage = s.pageClient.fetchForQuery
 	if own := next.snapshot.Find(s.key); own != nil {
 		next.ownAuditors = tracker.ListRecentAuditors(own.Index)
 	}

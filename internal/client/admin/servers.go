@@ -25,9 +25,9 @@ func FetchHolders(ctx context.Context, c *session.Client, reference string) (rep
 	if err != nil {
 		return report.Holders{}, err
 	}
-	mesh, err := c.FetchMeshView(ctx, listing.GetObject(file).ID)
+	mesh, err := c.FetchMeshView(ctx)
 	if err != nil {
 		return report.Holders{}, err
 	}
-	return audit.DescribeHolders(mesh.Snapshot, listing.GetObject(file), file.AddedEpoch), nil
+	return audit.DescribeHolders(audit.NewResolver(ctx, mesh.Snapshot, audit.ScanWaitLimit), listing.GetObject(file), file.AddedEpoch), ctx.Err()
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -47,8 +46,7 @@ type MeshView struct {
 	Latest map[identity.PublicKey]attestation.Verified
 }
 
-// FetchMeshView also fetches the retained ranges that decide who holds the files ids.
-func (c *Client) FetchMeshView(ctx context.Context, ids ...content.ID) (MeshView, error) {
+func (c *Client) FetchMeshView(ctx context.Context) (MeshView, error) {
 	members, err := c.FetchMembership(ctx)
 	if err != nil {
 		return MeshView{}, err
@@ -80,11 +78,7 @@ func (c *Client) FetchMeshView(ctx context.Context, ids ...content.ID) (MeshView
 	})
 	policy, now := members.ResolvePolicy(c.Genesis.Policy), time.Now()
 	mesh := MeshView{Snapshot: audit.Evaluate(members, policy, verified, excluded, now), Latest: map[identity.PublicKey]attestation.Verified{}}
-	for _, id := range ids {
-		if fetchRetained(ctx, c, mesh.Snapshot, id, verified) {
-			mesh.Snapshot = audit.Evaluate(members, policy, verified, excluded, now)
-		}
-	}
+	mesh.Snapshot.FetchPage = newPageFetcher(c)
 	for _, item := range verified {
 		mesh.Latest[item.Signer()] = item
 	}
@@ -97,6 +91,21 @@ func (c *Client) fetchAttestations(ctx context.Context, target *Server) (protoco
 		return protocol.Attestations{}, err
 	}
 	return signing.Decode[protocol.Attestations](data)
+}
+
+// newPageFetcher returns a fetcher that asks each server at its attested URL.
+func newPageFetcher(c *Client) audit.PageFetcher {
+	return func(ctx context.Context, server *audit.ServerStatus, hash signing.Hash) (*attestation.Page, error) {
+		url, err := trustfile.ParseServerURL(server.PublicURL)
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return nil, err
+		}
+		encoded, err := c.CallServer(ctx, url, http.MethodPost, attestation.PageRoute, signing.Encode(attestation.PageRequest{Hash: hash}), attestation.MaxPageBytes)
+		if err != nil {
+			return nil, err
+		}
+		return attestation.ParsePage(hash, encoded)
+	}
 }
 
 // FindServer returns the server that name identifies: its ID, a prefix of at least 8 digits of its

@@ -162,17 +162,12 @@ type verifiedValue struct {
 }
 
 // Sign validates and signs statement, whose slices the caller must not modify afterwards.
-// If the retained ranges do not fit, the payload has their hash, and only the result has the ranges.
 // The caller must never sign two statements with one (Incarnation, Sequence): that is evidence.
 func Sign(key signing.PrivateKey, archiveID signing.Hash, statement Statement) (Verified, error) {
 	if err := statement.Validate(); err != nil {
 		return Verified{}, err
 	}
-	sent := statement
-	if retained := statement.Inventory.Retained; retained.count() > MaxIDRangeCount || (retained.count() > 0 && len(signing.Encode(statement)) > MaxPayloadBytes) {
-		sent.Inventory.Retained = retained.Hash()
-	}
-	return Verified{&verifiedValue{signing.Sign(key, archiveID, sent), statement}}, nil
+	return Verified{&verifiedValue{signing.Sign(key, archiveID, statement), statement}}, nil
 }
 
 // Verify checks the signature and the limits. It does not check that the signer is a member.
@@ -211,9 +206,6 @@ func decodeVerified(signed Signed, decode func() (Statement, error)) (Verified, 
 	statement, err := decode()
 	if err == nil {
 		err = statement.Validate()
-	}
-	if count := statement.Inventory.Retained.count(); err == nil && count > MaxIDRangeCount {
-		err = fmt.Errorf("%w: retainedRangeCount=%d exceeds the limit %d", ErrInvalid, count, MaxIDRangeCount)
 	}
 	if err != nil {
 		return Verified{}, err

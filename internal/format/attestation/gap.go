@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxGapRunCount bounds [Inventory.Gaps].
+	// MaxGapRunCount bounds the runs in an attestation and in a [Page].
 	MaxGapRunCount = 256
 	// OpenEnd is the last epoch of a range that has no end.
 	OpenEnd = math.MaxUint64
@@ -47,9 +47,13 @@ func (i *Inventory) FindGap(shard uint32) EpochRange {
 	if len(i.Gaps) == 0 || !i.Incomplete.Contains(shard) {
 		return EpochRange{}
 	}
-	next := sort.Search(len(i.Gaps), func(index int) bool { return i.Gaps[index].FirstShard > shard })
-	run := i.Gaps[max(next-1, 0)]
+	run := i.Gaps[findGapRun(i.Gaps, shard)]
 	return EpochRange{run.FirstEpoch, run.LastEpoch}
+}
+
+// findGapRun returns the index of the run that applies to shard. runs is not empty.
+func findGapRun(runs []GapRun, shard uint32) int {
+	return max(sort.Search(len(runs), func(index int) bool { return runs[index].FirstShard > shard })-1, 0)
 }
 
 // GetShardEpoch returns the epoch through which the inventory claims every file of shard, Missing aside, if it has that shard.
@@ -60,26 +64,28 @@ func (i *Inventory) GetShardEpoch(shard uint32) uint64 {
 	return i.Epoch
 }
 
-// SetGaps sets Incomplete and Gaps. No gap starts at epoch 0. If the runs exceed [MaxGapRunCount],
-// adjacent shards share the range that holds all their gaps. No other shard is affected.
-func (i *Inventory) SetGaps(gaps map[uint32]EpochRange) { i.setGaps(gaps, MaxGapRunCount) }
+// SetGaps sets Incomplete and Gaps. No gap starts at epoch 0. The result may need [Paginate].
+func (i *Inventory) SetGaps(gaps map[uint32]EpochRange) {
+	i.Incomplete, i.Gaps = NewShardSet(slices.Collect(maps.Keys(gaps))...), encodeGaps(gaps, MaxShardCount)
+}
 
-func (i *Inventory) setGaps(gaps map[uint32]EpochRange, maxRunCount int) {
+// encodeGaps returns at most maxRunCount runs. If gaps needs more, adjacent shards share the range that holds all their gaps.
+func encodeGaps(gaps map[uint32]EpochRange, maxRunCount int) (runs []GapRun) {
 	shards := slices.Sorted(maps.Keys(gaps))
-	i.Incomplete = NewShardSet(shards...)
-	for shift := 0; shift == 0 || len(i.Gaps) > maxRunCount; shift++ {
+	for shift := 0; shift == 0 || len(runs) > maxRunCount; shift++ {
 		shared := map[uint32]EpochRange{}
 		for shard, gap := range gaps {
 			shared[shard>>shift] = shared[shard>>shift].Extend(gap)
 		}
-		i.Gaps = nil
+		runs = nil
 		var previous EpochRange
 		for _, shard := range shards {
 			if gap := shared[shard>>shift]; gap != previous {
-				i.Gaps, previous = append(i.Gaps, GapRun{FirstShard: shard, FirstEpoch: gap.First, LastEpoch: gap.Last}), gap
+				runs, previous = append(runs, GapRun{FirstShard: shard, FirstEpoch: gap.First, LastEpoch: gap.Last}), gap
 			}
 		}
 	}
+	return runs
 }
 
 // intersectGaps gives i the gaps of both inventories.
@@ -95,19 +101,19 @@ func (i *Inventory) intersectGaps(a, b *Inventory) {
 		}
 	}
 	// Two inventories within the limit need no more, unless their incomplete shards interleave.
-	i.setGaps(gaps, 4*MaxGapRunCount)
+	i.Incomplete, i.Gaps = NewShardSet(slices.Collect(maps.Keys(gaps))...), encodeGaps(gaps, 4*MaxGapRunCount)
 }
 
 func (i *Inventory) hasSameGaps(other *Inventory) bool {
 	return i.Incomplete.Equal(other.Incomplete) && slices.Equal(i.Gaps, other.Gaps)
 }
 
-func (i *Inventory) validateGaps() error {
-	if len(i.Gaps) > MaxGapRunCount || (len(i.Gaps) == 0) != i.Incomplete.IsEmpty() {
-		return fmt.Errorf("gapRunCount=%d must be from 1 to %d with incomplete shards, and otherwise 0", len(i.Gaps), MaxGapRunCount)
+func validateGapRuns(runs []GapRun) error {
+	if len(runs) > MaxGapRunCount {
+		return fmt.Errorf("gapRunCount=%d exceeds the limit %d", len(runs), MaxGapRunCount)
 	}
-	for index, run := range i.Gaps {
-		if run.FirstEpoch == 0 || run.FirstEpoch > run.LastEpoch || (index > 0 && run.FirstShard <= i.Gaps[index-1].FirstShard) {
+	for index, run := range runs {
+		if run.FirstEpoch == 0 || run.FirstEpoch > run.LastEpoch || (index > 0 && run.FirstShard <= runs[index-1].FirstShard) {
 			return fmt.Errorf("gap run at index=%d must follow the previous shard, and have 0 < firstEpoch=%d <= lastEpoch=%d", index, run.FirstEpoch, run.LastEpoch)
 		}
 	}

@@ -33,6 +33,8 @@ func TestGapsCoverNoLessAndLeaveCompleteShardsAlone(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, gaps := drawGaps(t)
 		b, _ := drawGaps(t)
+		a, _ = Paginate(a, gapShardBits)
+		b, _ = Paginate(b, gapShardBits)
 		decoded, err := signing.Decode[Inventory](signing.Encode(a))
 		if err != nil || decoded.validate() != nil || !decoded.HasSameClaim(&a) || (a.Digest() == b.Digest()) != a.HasSameClaim(&b) {
 			t.Fatalf("err=%v validation=%v for %+v", err, decoded.validate(), a)
@@ -88,7 +90,7 @@ func TestIntersectionRetainsWhatBothInventoriesCover(t *testing.T) {
 		var ranges []IDRange
 		bounds := slices.Sorted(slices.Values(rapid.SliceOfNDistinct(rapid.Uint64Range(0, 255), 0, 20, rapid.ID).Draw(t, "bounds")))
 		for ; len(bounds) >= 2; bounds = bounds[2:] {
-			ranges = append(ranges, IDRange{bounds[0] << 32, bounds[1] << 32})
+			ranges = append(ranges, IDRange{bounds[0] << 56, bounds[1] << 56})
 		}
 		inventory.Retained = EncodeIDRanges(ranges)
 		return inventory

@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// MaxIDRangeCount bounds the ranges in a signed payload, which has the hash of a longer list.
-	// A server with 23,000 files needs about 5,750 after the random loss of half, the worst share.
-	MaxIDRangeCount = 6144
-	prefixBytes     = 5
+	// MaxIDRangeCount bounds the ranges in an attestation and in a [Page].
+	MaxIDRangeCount = 1024
+	prefixBytes     = 8
 	prefixBits      = 8 * prefixBytes
 	idRangeBytes    = 2 * prefixBytes
 )
@@ -22,44 +21,30 @@ const (
 // IDRange holds the IDs whose result of [GetIDPrefix] is from First to Last.
 type IDRange struct{ First, Last uint64 }
 
-// GetIDPrefix returns the first 40 bits of id.
-func GetIDPrefix(id content.ID) uint64 { return binary.BigEndian.Uint64(id[:]) >> (64 - prefixBits) }
+// GetIDPrefix returns the first 64 bits of id.
+func GetIDPrefix(id content.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 // IDRanges is the encoding of disjoint ranges in ascending order. It is searched in place, so it takes no more memory than bandwidth.
-// A value of 32 bytes is the hash of such an encoding, and holds no ID. See [IDRanges.Fetch].
 type IDRanges []byte
 
 // EncodeIDRanges takes disjoint ranges in ascending order.
 func EncodeIDRanges(ranges []IDRange) (encoded IDRanges) {
 	for _, r := range ranges {
-		for _, prefix := range []uint64{r.First, r.Last} {
-			encoded = append(encoded, binary.BigEndian.AppendUint64(nil, prefix)[8-prefixBytes:]...)
-		}
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, r.First), r.Last)
 	}
 	return encoded
 }
 
-func (r IDRanges) count() int {
-	if r.IsHash() {
-		return 0
-	}
-	return len(r) / idRangeBytes
-}
+func (r IDRanges) count() int { return len(r) / idRangeBytes }
 
 func (r IDRanges) get(index int) IDRange {
-	var first, last [8]byte
-	copy(first[8-prefixBytes:], r[index*idRangeBytes:])
-	copy(last[8-prefixBytes:], r[index*idRangeBytes+prefixBytes:])
-	return IDRange{binary.BigEndian.Uint64(first[:]), binary.BigEndian.Uint64(last[:])}
+	return IDRange{binary.BigEndian.Uint64(r[index*idRangeBytes:]), binary.BigEndian.Uint64(r[index*idRangeBytes+prefixBytes:])}
 }
 
 // Select returns the ranges of r that have an ID of other.
 func (r IDRanges) Select(other IDRange) IDRanges {
 	start := sort.Search(r.count(), func(index int) bool { return r.get(index).Last >= other.First })
-	end := start
-	for end < r.count() && r.get(end).First <= other.Last {
-		end++
-	}
+	end := sort.Search(r.count(), func(index int) bool { return r.get(index).First > other.Last })
 	return r[start*idRangeBytes : end*idRangeBytes]
 }
 
@@ -115,8 +100,8 @@ func intersectRetained(a, b *Inventory, shardBits int) IDRanges {
 }
 
 func (r IDRanges) validate() error {
-	if len(r)%idRangeBytes != 0 && !r.IsHash() {
-		return fmt.Errorf("retained ranges have length=%d, expected a multiple of %d or a hash", len(r), idRangeBytes)
+	if len(r)%idRangeBytes != 0 || r.count() > MaxIDRangeCount {
+		return fmt.Errorf("retained ranges have length=%d, expected at most %d ranges of %d bytes", len(r), MaxIDRangeCount, idRangeBytes)
 	}
 	for index := range r.count() {
 		if current := r.get(index); current.First > current.Last || (index > 0 && current.First <= r.get(index-1).Last) {

@@ -25,6 +25,8 @@ type Inventory struct {
 	Gaps       []GapRun `cbor:"5,keyasint,omitempty"`
 	// Retained holds the IDs to which no gap applies.
 	Retained IDRanges `cbor:"6,keyasint,omitempty"`
+	// PageRoot is zero unless the exact gaps and ranges are in pages. See [Paginate] and [ResolveCoverage].
+	PageRoot signing.Hash `cbor:"7,keyasint,omitzero"`
 }
 
 // ShardFlags names the shards for which other servers must rely less on the signer. A false flag
@@ -50,7 +52,7 @@ func SortIDs(ids []content.ID) []content.ID {
 }
 
 // Covers reports whether the inventory claims the live file id that was added in addedEpoch.
-// An addedEpoch of 0 asks whether the server may have the file.
+// It reads no page, so it is a lower bound if PageRoot is set. An addedEpoch of 0 asks whether the server may have the file.
 func (i *Inventory) Covers(id content.ID, addedEpoch uint64, shardBits int) bool {
 	shard := content.Shard(id, shardBits)
 	return i.Shards.Contains(shard) && i.CoversInShard(id, addedEpoch, shard)
@@ -72,7 +74,7 @@ func (i *Inventory) IsMissing(id content.ID) bool {
 }
 
 // Intersect returns the inventory that covers the files that both cover, except those between two gaps of one shard.
-// It may exceed the limits of an attestation.
+// It may exceed the limits of an attestation. It has pages only if both have the same.
 func (i *Inventory) Intersect(other *Inventory, shardBits int) Inventory {
 	missing := i.Missing
 	if !slices.Equal(missing, other.Missing) {
@@ -81,18 +83,22 @@ func (i *Inventory) Intersect(other *Inventory, shardBits int) Inventory {
 	result := Inventory{Epoch: min(i.Epoch, other.Epoch), Shards: i.Shards.Intersect(other.Shards), Missing: missing}
 	result.intersectGaps(i, other)
 	result.Retained = intersectRetained(i, other, shardBits)
+	if i.PageRoot == other.PageRoot && i.hasSameGaps(other) {
+		result.PageRoot = i.PageRoot
+	}
 	return result
 }
 
 // HasSameClaim reports whether both inventories are equal apart from their epochs.
 func (i *Inventory) HasSameClaim(other *Inventory) bool {
-	return i.Shards.Equal(other.Shards) && slices.Equal(i.Missing, other.Missing) && i.hasSameGaps(other) && bytes.Equal(i.Retained, other.Retained)
+	return i.Shards.Equal(other.Shards) && slices.Equal(i.Missing, other.Missing) && i.hasSameGaps(other) &&
+		bytes.Equal(i.Retained, other.Retained) && i.PageRoot == other.PageRoot
 }
 
 // Digest returns the value by which a verdict names the claim that it sampled.
 func (i *Inventory) Digest() ClaimDigest {
 	claim := *i
-	claim.Epoch, claim.Retained = 0, i.Retained.Hash()
+	claim.Epoch = 0
 	hash := signing.HashValue("claim/1", claim)
 	return ClaimDigest(hash[:len(ClaimDigest{})])
 }
@@ -106,5 +112,8 @@ func (i *Inventory) validate() error {
 			return fmt.Errorf("missing ID at index=%d is not in ascending order", index)
 		}
 	}
-	return errors.Join(i.validateGaps(), i.Retained.validate())
+	if (len(i.Gaps) == 0) != i.Incomplete.IsEmpty() {
+		return fmt.Errorf("gapRunCount=%d must be 0 exactly if incompleteShardCount=%d is", len(i.Gaps), i.Incomplete.Len())
+	}
+	return errors.Join(validateGapRuns(i.Gaps), i.Retained.validate())
 }

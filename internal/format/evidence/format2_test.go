@@ -13,6 +13,7 @@ import (
 
 func setOptionalFields(s *attestation.Statement) {
 	s.Inventory.SetGaps(map[uint32]attestation.EpochRange{1: {First: 2, Last: attestation.OpenEnd}})
+	s.Inventory.PageRoot[0] = 1
 	s.Inventory.Retained = attestation.EncodeIDRanges([]attestation.IDRange{{First: 1, Last: 2}})
 	s.LedgerStalled, s.Budget = true, attestation.Budget{IsCapped: true, RemainingBytes: 1}
 	s.Inventory.Missing = []content.ID{{1}}

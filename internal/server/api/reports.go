@@ -112,7 +112,7 @@ func (h *Handler) getHolders(request *http.Request) (any, error) {
 	case !record.IsLive():
 		return nil, newStatusError(http.StatusGone, "the file with blake3=%s was retired in epoch=%d", id, record.RetiredEpoch)
 	}
-	return audit.DescribeHolders(h.config.Snapshot(), record.Object, record.AddedEpoch), nil
+	return audit.DescribeHolders(audit.NewResolver(request.Context(), h.config.Snapshot(), audit.QueryWaitLimit), record.Object, record.AddedEpoch), nil
 }
 
 func (h *Handler) getAttestations(*http.Request) (any, error) {

@@ -15,11 +15,15 @@ func isWholeShardAtRisk(source *ledger.Ledger, shard protocol.ShardReport) bool 
 }
 
 // ListObjectsAtRisk returns up to limit published objects of shard with fewer than safeHolderCount holders. limit must be positive.
-func ListObjectsAtRisk(source *ledger.Ledger, snapshot *audit.Snapshot, shard protocol.ShardReport, safeHolderCount, limit int) (records []ledger.ObjectRecord, err error) {
+func ListObjectsAtRisk(source *ledger.Ledger, resolver *audit.Resolver, shard protocol.ShardReport, safeHolderCount, limit int) (records []ledger.ObjectRecord, err error) {
 	scannedCount, isWholeShard := 0, isWholeShardAtRisk(source, shard)
+	isAtRisk := func(record ledger.ObjectRecord) bool {
+		holderCount, _ := repair.CountFileHolders(resolver, record.Object.ID, record.AddedEpoch, safeHolderCount)
+		return holderCount < safeHolderCount
+	}
 	err = source.ScanShard(shard.Shard, func(record ledger.ObjectRecord) bool {
 		scannedCount++
-		if record.IsLive() && !record.IsStaged() && (isWholeShard || repair.CountFileHolders(snapshot, record.Object.ID, record.AddedEpoch, safeHolderCount) < safeHolderCount) {
+		if record.IsLive() && !record.IsStaged() && (isWholeShard || isAtRisk(record)) {
 			records = append(records, record)
 		}
 		return len(records) < limit && scannedCount < maxScannedObjectCount

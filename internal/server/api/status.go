@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -155,12 +156,15 @@ func (h *Handler) addPaths(snapshot *audit.Snapshot, report protocol.RepairRepor
 	if previous == nil || previous.manifestRoot != current.manifestRoot {
 		previous = current
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), audit.QueryWaitLimit)
+	defer cancel()
+	resolver := audit.NewResolver(ctx, snapshot, audit.QueryWaitLimit)
 	for index, shard := range shards {
 		isWholeShard := isWholeShardAtRisk(h.config.Ledger, shard)
 		records, isKnown := previous.records[shard.Shard]
 		if !isKnown || !isWholeShard {
 			var err error
-			records, err = ListObjectsAtRisk(h.config.Ledger, snapshot, shard, report.SafeHolderCount, pathsPerShard)
+			records, err = ListObjectsAtRisk(h.config.Ledger, resolver, shard, report.SafeHolderCount, pathsPerShard)
 			if err != nil {
 				return nil, err
 			}

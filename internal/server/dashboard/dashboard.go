@@ -75,6 +75,7 @@ type page struct {
 	Data       any
 
 	snapshot *audit.Snapshot
+	resolver *audit.Resolver
 }
 
 type dashboard struct {
@@ -137,6 +138,9 @@ func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler
 			status, err := d.config.Status()
 			status.Freshness = freshness
 			current, statusCode := d.newPage(request.URL, status), http.StatusOK
+			ctx, cancel := context.WithTimeout(request.Context(), 2*audit.QueryWaitLimit)
+			defer cancel()
+			current.resolver = audit.NewResolver(ctx, current.snapshot, audit.QueryWaitLimit)
 			if err == nil {
 				err = build(current, request.URL.Query())
 			}

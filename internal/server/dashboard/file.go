@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
@@ -15,7 +16,13 @@ const versionPageSize = 20
 type versionRow struct {
 	manifest.Entry
 	Added, Superseded, Retired datedEpoch
-	HolderCount                int
+	holderTotal
+}
+
+// holderTotal counts the audited holders of a file. IsLowerBound means that a further server may hold it.
+type holderTotal struct {
+	HolderCount  int
+	IsLowerBound bool
 }
 
 type fileDetail struct {
@@ -35,12 +42,13 @@ type fileDetail struct {
 func (d *dashboard) newVersionRow(current *page, entry manifest.Entry) versionRow {
 	return versionRow{
 		Entry: entry, Added: d.dateEpoch(entry.AddedEpoch), Superseded: d.dateEpoch(entry.SupersededEpoch),
-		Retired: d.dateEpoch(entry.RetiredEpoch), HolderCount: countHolders(current, entry),
+		Retired: d.dateEpoch(entry.RetiredEpoch), holderTotal: countHolders(current, entry.Object.ID, entry.StoredEpoch()),
 	}
 }
 
-func countHolders(current *page, entry manifest.Entry) int {
-	return repair.CountFileHolders(current.snapshot, entry.Object.ID, entry.StoredEpoch(), current.Status.Repair.SafeHolderCount)
+func countHolders(current *page, id content.ID, addedEpoch uint64) (total holderTotal) {
+	total.HolderCount, total.IsLowerBound = repair.CountFileHolders(current.resolver, id, addedEpoch, current.Status.Repair.SafeHolderCount)
+	return total
 }
 
 // isNew reports whether receipts still stand in for the audits of entry.
@@ -61,7 +69,8 @@ func (d *dashboard) buildFileDetail(current *page, tree manifest.Tree, entry man
 		}
 		data.Breadcrumbs[index].IsDeleted = !isDirectory
 	}
-	holders, claimants := snapshot.Holders(entry.Object.ID, entry.StoredEpoch()), snapshot.Claimants(entry.Object.ID)
+	holders, _ := current.resolver.FindHolders(entry.Object.ID, entry.StoredEpoch())
+	claimants := snapshot.Claimants(entry.Object.ID)
 	data.ClaimedHolderCount = audit.CountOperators(claimants)
 	for _, status := range holders {
 		data.Holders = append(data.Holders, newServerRow(current, status))

@@ -28,10 +28,10 @@ type location struct {
 
 type listingRow struct {
 	manifest.Child
-	Path        string
-	Modified    time.Time
-	HolderCount int
-	IsNew       bool
+	Path     string
+	Modified time.Time
+	holderTotal
+	IsNew bool
 }
 
 type listing struct {
@@ -110,7 +110,7 @@ func (d *dashboard) buildListing(current *page, tree manifest.Tree, directory, a
 	for _, child := range children {
 		row := listingRow{Child: child, Path: path.Join(directory, child.Name), Modified: time.Unix(child.Entry.ModifiedUnix, 0)}
 		if !child.IsDirectory() {
-			row.HolderCount = countHolders(current, child.Entry)
+			row.holderTotal = countHolders(current, child.Entry.Object.ID, child.Entry.StoredEpoch())
 			row.IsNew = row.HolderCount < current.Status.Repair.HolderTarget && d.isNew(current.Now, child.Entry)
 		}
 		data.Rows = append(data.Rows, row)

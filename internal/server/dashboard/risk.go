@@ -24,7 +24,7 @@ type riskVersion struct {
 
 type riskRow struct {
 	riskVersion
-	HolderCount int
+	holderTotal
 	// Duplicates are the other readable versions with the same content.
 	Duplicates []riskVersion
 
@@ -45,14 +45,14 @@ func (d *dashboard) listFilesAtRisk(current *page, report protocol.RepairReport,
 		if len(list.Rows) == limit {
 			break
 		}
-		records, err := api.ListObjectsAtRisk(d.config.Ledger, current.snapshot, shard, report.SafeHolderCount, limit-len(list.Rows))
+		records, err := api.ListObjectsAtRisk(d.config.Ledger, current.resolver, shard, report.SafeHolderCount, limit-len(list.Rows))
 		if err != nil {
 			return list, err
 		}
 		for _, record := range records {
 			list.Rows = append(list.Rows, riskRow{
 				riskVersion: riskVersion{record.Path, record.VersionEpoch}, id: record.Object.ID,
-				HolderCount: repair.CountFileHolders(current.snapshot, record.Object.ID, record.AddedEpoch, report.SafeHolderCount),
+				holderTotal: countHolders(current, record.Object.ID, record.AddedEpoch),
 			})
 		}
 	}

@@ -265,7 +265,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 	s.uploads = newUploadService(n, s, routes)
 	routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
 	routes.Handle("POST "+challenge.Route, s.Auditor)
-	routes.Handle("POST "+attestation.RetainedRoute, s.Auditor.Retained)
+	routes.Handle("POST "+attestation.PageRoute, s.Auditor.Pages)
 	routes.Handle(apiPattern, apiHandler)
 	if err := dashboard.Register(routes, dashboard.Config{
 		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot, Evidence: s.Gossip.Evidence,

@@ -208,7 +208,7 @@ func TestInventoryCoversExactlyTheStoredObjectsAfterRandomLosses(t *testing.T) {
 func TestInventoryCoversExactlyTheStoredObjectsPastTheInlineRanges(t *testing.T) {
 	m := &claimsModel{claims: newClaims(modelShardBits), epoch: 1}
 	m.claims.epoch = m.epoch
-	for index := range 4 * attestation.MaxIDRangeCount {
+	for index := range 24 * attestation.MaxIDRangeCount {
 		m.objects = append(m.objects, &modelObject{content.ID{0, byte(index >> 8), byte(index)}, 1, index%2 == 0})
 	}
 	m.claims.claimShard(0, m.scanShard(0))
@@ -217,6 +217,29 @@ func TestInventoryCoversExactlyTheStoredObjectsPastTheInlineRanges(t *testing.T)
 	for index, object := range m.objects {
 		if isCovered := inventory.Covers(object.id, 1, modelShardBits); isCovered != object.isStored {
 			t.Fatalf("index=%d: isCovered=%t for %+v", index, isCovered, *object)
+		}
+	}
+}
+
+// Adjacent shards lack the objects of different epochs, so each needs its own run of gaps.
+func TestInventoryCoversExactlyTheStoredObjectsPastTheInlineGapRuns(t *testing.T) {
+	const shardBits, epochCount = 10, 4
+	c := newClaims(shardBits)
+	c.epoch = epochCount
+	makeID := func(shard uint32, epoch uint64) content.ID {
+		return content.ID{byte(shard >> 2), byte(shard << 6), byte(epoch)}
+	}
+	isLost := func(shard uint32, epoch uint64) bool { return epoch == uint64(2+shard%2) }
+	for shard := range uint32(1 << shardBits) {
+		c.storedEpochs[shard] = attestation.EpochRange{First: 1, Last: epochCount}
+		c.claimShard(shard, missingSet{makeID(shard, uint64(2+shard%2)): newMissingObject(uint64(2 + shard%2))})
+	}
+	inventory := c.getInventory()
+	for shard := range uint32(1 << shardBits) {
+		for epoch := uint64(1); epoch <= epochCount; epoch++ {
+			if isCovered := inventory.Covers(makeID(shard, epoch), epoch, shardBits); isCovered == isLost(shard, epoch) {
+				t.Fatalf("shard=%d addedEpoch=%d: isCovered=%t", shard, epoch, isCovered)
+			}
 		}
 	}
 }

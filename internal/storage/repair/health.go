@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
@@ -30,6 +31,8 @@ type Health struct {
 	// Of the files at risk, NoHolderFileCount have no holder, and CopiedFileCount enough claimed copies.
 	// NewFileCount files would be at risk if their audits were due.
 	NoHolderFileCount, CopiedFileCount, NewFileCount int64
+	// UnknownFileCount files at risk have a server with [audit.CoverageUnknown]. They are not among those without a holder.
+	UnknownFileCount int64
 }
 
 // ShardHealth describes a shard with FileCount files at risk, the rarest with HolderCount holders.
@@ -45,8 +48,9 @@ func CopyTimers(p *Planner) *Planner {
 }
 
 // MeasureHealth scans every shard, and the files of those at risk in which a holder has a gap. It changes no timer.
+// It may wait for inventory pages, up to [audit.ScanWaitLimit] for each operator.
 func (p *Planner) MeasureHealth(input Input) Health {
-	v := p.newView(input)
+	v, resolver := p.newView(input), audit.NewResolver(context.Background(), input.Snapshot, audit.ScanWaitLimit)
 	health := Health{IsStarting: p.isStarting(input.Now), Target: v.target, Threshold: v.threshold, FileCountByHolders: make([]int64, v.target+1)}
 	var usable []bool
 	if !health.IsStarting {
@@ -86,9 +90,10 @@ func (p *Planner) MeasureHealth(input Input) Health {
 			counts = append(counts, v.countFileCopies(holders, id, selectAudited))
 		}
 		isAtRisk := completeHolderCount <= v.threshold || slices.ContainsFunc(counts, func(count int) bool { return count <= v.threshold })
+		var unknown unknownFiles
 		if isAtRisk && hasGap[shard] {
-			if fileCounts := countHoldersByFile(v, window, epoch); int64(len(fileCounts)) == summary.FileCount {
-				counts = fileCounts
+			if fileCounts, fileUnknown := countHoldersByFile(v, resolver, window, epoch); int64(len(fileCounts)) == summary.FileCount {
+				counts, unknown = fileCounts, fileUnknown
 			}
 		}
 		slices.Sort(counts)
@@ -100,7 +105,8 @@ func (p *Planner) MeasureHealth(input Input) Health {
 		if _, isNew := p.filledAt[shard]; isNew {
 			health.NewFileCount += atRisk.FileCount
 		} else if atRisk.FileCount > 0 {
-			health.NoHolderFileCount += health.FileCountByHolders[0] - earlierNoHolderCount
+			health.NoHolderFileCount += health.FileCountByHolders[0] - earlierNoHolderCount - unknown.noHolderCount
+			health.UnknownFileCount += unknown.atRiskCount
 			if len(v.appendFewestHolders(buffer[:0], window, epoch, selectClaimed)) > v.threshold {
 				health.CopiedFileCount += atRisk.FileCount
 			}
@@ -113,20 +119,32 @@ func (p *Planner) MeasureHealth(input Input) Health {
 	return health
 }
 
+// unknownFiles counts the files that may have a further holder.
+type unknownFiles struct{ atRiskCount, noHolderCount int64 }
+
 // countHoldersByFile returns the holder count of each file of the window's shard, or nil if no holder has a gap in it or the files are unknown.
-func countHoldersByFile(v *view, window shardWindow, requiredEpoch uint64) (counts []int) {
+func countHoldersByFile(v *view, resolver *audit.Resolver, window shardWindow, requiredEpoch uint64) (counts []int, unknown unknownFiles) {
 	shard := window.shard
 	holders, _ := v.appendHolders(nil, window, 0, selectAudited)
 	if v.VisitFiles == nil || !slices.ContainsFunc(holders, func(server *audit.ServerStatus) bool { return server.Audited.Incomplete.Contains(shard) }) {
-		return nil
+		return nil, unknownFiles{}
 	}
 	err := v.VisitFiles(shard, func(id content.ID, addedEpoch uint64) {
-		counts = append(counts, v.countCopies(holders, shard, func(server *audit.ServerStatus) bool {
-			return !server.Audited.CoversInShard(id, min(addedEpoch, requiredEpoch), shard) // The audits of later files are not due.
-		}))
+		isUnknown := false
+		count := v.countCopies(holders, shard, func(server *audit.ServerStatus) bool {
+			coverage := resolver.CheckAudited(server, id, min(addedEpoch, requiredEpoch)) // The audits of later files are not due.
+			isUnknown = isUnknown || coverage == audit.CoverageUnknown
+			return coverage != audit.Covered
+		})
+		if counts = append(counts, count); isUnknown && count <= v.threshold {
+			unknown.atRiskCount++
+		}
+		if isUnknown && count == 0 {
+			unknown.noHolderCount++
+		}
 	})
 	if err != nil {
-		return nil
+		return nil, unknownFiles{}
 	}
-	return counts
+	return counts, unknown
 }

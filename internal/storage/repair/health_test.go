@@ -59,6 +59,25 @@ func TestHealthCountsTheRetainedFilesOfAShardWithGaps(t *testing.T) {
 	}
 }
 
+func TestHealthReportsFilesWithoutTheirInventoryPagesAsUnknown(t *testing.T) {
+	s := newScenario(20, 20)
+	for _, server := range s.ranked[:s.policy.HolderCount] {
+		server.Audited.SetGaps(map[uint32]attestation.EpochRange{testShard: {First: 1, Last: 1}})
+		server.Audited.PageRoot[0] = 1
+		server.Claimed = server.Audited
+	}
+	input := s.getInput()
+	input.VisitFiles = func(_ uint32, visit func(content.ID, uint64)) error {
+		for index := range byte(100) {
+			visit(content.ID{0, 0, index}, 1)
+		}
+		return nil
+	}
+	if health := s.planners[0].MeasureHealth(input); health.NoHolderFileCount != 0 || health.UnknownFileCount != 100 || health.AtRiskFileCount != 100 {
+		t.Errorf("health = %+v, expected 100 files at risk, all with an unknown number of holders", health)
+	}
+}
+
 func TestHealthCountsAnyNumberOfRetainedFiles(t *testing.T) {
 	const fileCount = 300_000
 	s := newScenario(20, 20)

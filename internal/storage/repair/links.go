@@ -47,11 +47,12 @@ func limitToOwnCopies(holderCount, ownCount, ownCopyTarget int) int {
 
 // CountFileHolders returns the audited holders that count for the live file id, by the rule of
 // [Planner.MeasureHealth]. safeHolderCount is one more than [Health.Threshold].
-func CountFileHolders(snapshot *audit.Snapshot, id content.ID, addedEpoch uint64, safeHolderCount int) int {
-	holders, shard := snapshot.Holders(id, addedEpoch), snapshot.GetShard(id)
-	holderCount := audit.CountOperators(holders)
+// isLowerBound means that a further server may hold it.
+func CountFileHolders(resolver *audit.Resolver, id content.ID, addedEpoch uint64, safeHolderCount int) (count int, isLowerBound bool) {
+	holders, unknown := resolver.FindHolders(id, addedEpoch)
+	holderCount, shard := audit.CountOperators(holders), resolver.Snapshot.GetShard(id)
 	owners := slices.DeleteFunc(holders, func(server *audit.ServerStatus) bool { return !hasOwnCopy(server, shard) })
-	return limitToOwnCopies(holderCount, audit.CountOperators(owners), safeHolderCount-1)
+	return limitToOwnCopies(holderCount, audit.CountOperators(owners), safeHolderCount-1), len(unknown) > 0
 }
 
 // deleteUncounted reduces holders to the number of countCopies. Of those without an own copy, it

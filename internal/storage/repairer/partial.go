@@ -1,6 +1,7 @@
 package repairer
 
 import (
+	"context"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -19,11 +20,12 @@ func (s *Service) listNeeded(t task) ([]content.Object, error) {
 
 // selectClaimed deletes from missing, which are objects of shard, those that no verified server claims.
 func (s *Service) selectClaimed(shard uint32, missing []content.Object) []content.Object {
-	claimants := s.config.Snapshot().ShardClaimants(shard)
+	resolver := audit.NewResolver(context.Background(), s.config.Snapshot(), audit.QueryWaitLimit)
+	claimants := resolver.Snapshot.ShardClaimants(shard)
 	return slices.DeleteFunc(missing, func(object content.Object) bool {
 		record, found, err := s.config.Ledger.LookupID(object.ID)
 		return err == nil && found && !slices.ContainsFunc(claimants, func(server *audit.ServerStatus) bool {
-			return server.State == audit.Verified && server.Claimed.Covers(object.ID, record.AddedEpoch, s.config.Policy.ShardBits)
+			return server.State == audit.Verified && resolver.CheckClaimed(server, object.ID, record.AddedEpoch) == audit.Covered
 		})
 	})
 }

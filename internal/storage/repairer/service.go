@@ -20,6 +20,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -141,6 +143,9 @@ type Service struct {
 	// healthMutex is locked before plannerMutex.
 	healthMutex sync.Mutex
 	health      healthCache
+	// lastHealth is a copy of health that needs no lock.
+	lastHealth     atomic.Pointer[healthCache]
+	healthRequests singleflight.Group
 
 	checkerMutex    sync.Mutex
 	checker         *repair.Checker

@@ -1,6 +1,7 @@
 package repairer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -35,7 +36,7 @@ func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) health
 	maxAge = max(maxAge, s.config.Policy.RepairStartTimeout/time.Duration(s.config.Policy.ShardCount())*time.Duration(cache.ShardCount), healthIntervalFactor*cache.duration)
 	s.plannerMutex.Lock()
 	revision := s.planRevision
-	if (revision > 0 && cache.planRevision == revision && cache.roots == roots) || input.Now.Sub(cache.measuredAt) < maxAge {
+	if (revision > 0 && cache.planRevision == revision && cache.roots == roots && cache.UnknownFileCount == 0) || input.Now.Sub(cache.measuredAt) < maxAge {
 		s.plannerMutex.Unlock()
 		return *cache
 	}
@@ -46,7 +47,18 @@ func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) health
 	if !cache.IsStarting {
 		cache.incidents.observeHealth(input.Snapshot, &s.config.Policy, cache.AtRiskFileCount)
 	}
+	s.lastHealth.Store(new(*cache))
 	return *cache
+}
+
+// awaitHealth is [Service.measureHealth], but returns the previous result if slow servers delay the measurement.
+func awaitHealth(s *Service, input repair.Input) healthCache {
+	select {
+	case result := <-s.healthRequests.DoChan("", func() (any, error) { return s.measureHealth(input, s.pollInterval), nil }):
+		return result.Val.(healthCache)
+	case <-time.After(audit.QueryWaitLimit):
+		return *cmp.Or(s.lastHealth.Load(), &healthCache{Health: repair.Health{IsStarting: true}})
+	}
 }
 
 // Status describes the replication of the whole archive, as this server sees it. It is
@@ -59,12 +71,12 @@ func (s *Service) Status() protocol.RepairReport {
 	if !ok {
 		return protocol.RepairReport{IsStarting: true}
 	}
-	health := s.measureHealth(input, s.pollInterval)
+	health := awaitHealth(s, input)
 	report := protocol.RepairReport{
 		IsStarting: health.IsStarting, HolderTarget: health.Target, SafeHolderCount: health.Threshold + 1,
 		FilesByHolderCount: health.FileCountByHolders, AtRiskFileCount: health.AtRiskFileCount,
 		NoHolderFileCount: health.NoHolderFileCount, CopiedFileCount: health.CopiedFileCount, NewFileCount: health.NewFileCount,
-		Incident: health.incidents.incident,
+		UnknownFileCount: health.UnknownFileCount, Incident: health.incidents.incident,
 	}
 	var verified []*audit.ServerStatus
 	repairerCounts, bytesPerSecond := map[uint32]int{}, 0.0
