@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness/freshnesstest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
@@ -429,5 +430,22 @@ func TestNoWaitChangeDoesNotReturnWhileAQuorumDeniesIt(t *testing.T) {
 	_, readErr := openReader(t, mesh, client.Options{ServerURL: isolated.URL}).Resolve(t.Context(), "added", 0)
 	if !errors.Is(readErr, client.ErrNotFound) || publishErr == nil {
 		t.Errorf("Publish = %v, and a later Resolve = %v; expected no success while a quorum proves ErrNotFound", publishErr, readErr)
+	}
+}
+
+func TestReaderVerifiesAndSavesAggregatedCertificates(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.StartArchive(t, membershiptest.NewAggregating(4, 4))
+	mesh.Publish(map[string][]byte{"file": []byte("data")})
+	options := client.Options{StateDirectory: t.TempDir()}
+	checkMarkedRead(t, openReader(t, mesh, options), "file", "data", false)
+	if actual := openReader(t, mesh, options).Epoch().Number; actual != 1 {
+		t.Errorf("epoch=%d from the saved checkpoint, expected 1", actual)
+	}
+	replayed := freshnesstest.CertifyUntil(mesh.Source.Archive, mesh.Source.Current().Checkpoint(), time.Now())
+	replayed.ExpiryUnixMilli += freshness.Lifetime.Milliseconds()
+	setFaults(mesh.Servers, rewriteAnswer(func(answer *protocol.Answer) { answer.Freshness = signing.Encode(replayed) }))
+	if _, err := openReader(t, mesh, client.Options{}).Resolve(t.Context(), "file", 0); !errors.Is(err, client.ErrVerification) {
+		t.Errorf("Resolve with an extended expiry: err=%v, expected ErrVerification", err)
 	}
 }

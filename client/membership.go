@@ -114,6 +114,8 @@ type Server struct {
 	DoubleVoteApplied bool
 	// VoteEndedEpoch is, from format 3, the epoch in which the server last ceased to be a voter, or 0.
 	VoteEndedEpoch uint64
+	// AggregationKey is, from format 4, the key for aggregate signatures that the server has registered as a voter, in base64, or empty.
+	AggregationKey string
 }
 
 // Purge orders the deletion of the content with the BLAKE3 hash ID, if it was retired at or before Epoch.

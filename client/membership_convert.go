@@ -1,7 +1,10 @@
 package client
 
 import (
+	"encoding/base64"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/slicemap"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
@@ -26,6 +29,7 @@ func newServer(member membership.Server) Server {
 		Key: member.Key, Name: member.Name, OperatorIndex: member.OperatorIndex, State: ServerState(member.State),
 		VoteSuspended: member.VoteSuspended, Region: member.Region, LinkMbit: member.LinkMbit, CapacityBytes: member.CapacityBytes,
 		DoubleVoteApplied: member.DoubleVoteApplied, VoteEndedEpoch: member.VoteEndedEpoch,
+		AggregationKey: base64.StdEncoding.EncodeToString(member.AggregationKey),
 	}
 }
 
@@ -48,6 +52,9 @@ func newMembershipEdit(change membership.Change) MembershipEdit {
 			ServerQuota: admission.ServerQuota, NonVoting: admission.NonVoting, Servers: slicemap.Convert(admission.Servers, newServerProfile),
 		}
 	}
+	if registration := change.Registration; registration != nil {
+		edit.Registration = &KeyRegistration{Key: registration.Key, Proof: registration.Proof}
+	}
 	return edit
 }
 
@@ -65,6 +72,9 @@ func (e MembershipEdit) convertToFormat() membership.Change {
 			Key: admission.Key, Name: admission.Name, Prefix: admission.Prefix, CapacityBytes: admission.CapacityBytes,
 			ServerQuota: admission.ServerQuota, NonVoting: admission.NonVoting, Servers: slicemap.Convert(admission.Servers, ServerProfile.convertToFormat),
 		}
+	}
+	if registration := e.Registration; registration != nil {
+		change.Registration = &aggregate.Registration{Key: registration.Key, Proof: registration.Proof}
 	}
 	return change
 }

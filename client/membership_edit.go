@@ -37,6 +37,14 @@ type MembershipEdit struct {
 	PublisherName string          `json:"publisher_name,omitempty"`
 	PathPrefixes  []string        `json:"path_prefixes,omitempty"`
 	Versions      []PurgedVersion `json:"versions,omitempty"`
+	// Registration is set only in a server's own claim of a vote.
+	Registration *KeyRegistration `json:"registration,omitempty"`
+}
+
+// KeyRegistration is a server's key for aggregate signatures, with its proof of possession.
+type KeyRegistration struct {
+	Key   []byte `json:"key"`
+	Proof []byte `json:"proof"`
 }
 
 // EditKind is the type of MembershipEdit.Kind.

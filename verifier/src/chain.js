@@ -6,9 +6,9 @@ import * as messages from "./messages.js";
 import { buildAuthority, hashAuthority, verifyRecovery } from "./recovery.js";
 import { hashInDomain, ZERO_HASH } from "./signing.js";
 
-/** @import { Certificate, Checkpoint, Header } from "./header.js" */
+/** @import { Certificate, Checkpoint, Header, VoterKeys } from "./header.js" */
 
-/** @typedef {{certificate: Certificate, voters: Uint8Array[], recovery?: ReturnType<typeof messages.recovery>}} Transition */
+/** @typedef {VoterKeys & {certificate: Certificate, recovery?: ReturnType<typeof messages.recovery>}} Transition */
 
 const AUTHORITY_HASH_KEY = 13;
 
@@ -16,17 +16,20 @@ const AUTHORITY_HASH_KEY = 13;
 function buildGenesisCheckpoint(archiveID, { members }) {
   const authority = buildAuthority(members);
   const { voters } = authority;
+  const aggregationKeys = voters.map((voter) => members.servers.findLast(({ key }) => equalBytes(key, voter))?.aggregationKey ?? new Uint8Array());
+  const keys = { voters, aggregationKeys: aggregationKeys.some((key) => key.length > 0) ? aggregationKeys : undefined };
   const membershipRoot = hashInDomain("membership/1", members.encoding);
-  const fields = buildStructure(0, archiveID, ZERO_HASH, membershipRoot, hashVoters(voters), hashVoters(voters), ZERO_HASH, 0, 0, 0);
+  const fields = buildStructure(0, archiveID, ZERO_HASH, membershipRoot, hashVoters(keys), hashVoters(keys), ZERO_HASH, 0, 0, 0);
   if ((members.format ?? 1n) >= 4n) fields.set(AUTHORITY_HASH_KEY, hashAuthority(authority));
-  return { header: messages.header(fields, "header"), voters };
+  return { header: messages.header(fields, "header"), ...keys };
 }
 
 /** @type {(archiveID: Uint8Array, current: Checkpoint, transition: Transition) => Checkpoint} */
-function advanceCheckpoint(archiveID, current, { certificate, voters, recovery }) {
-  if (recovery) verifyRecovery(archiveID, current, certificate, voters, recovery);
-  else verifyStep(archiveID, current, certificate, voters);
-  return { header: certificate.header, voters };
+function advanceCheckpoint(archiveID, current, { certificate, voters, aggregationKeys, recovery }) {
+  const keys = { voters, aggregationKeys };
+  if (recovery) verifyRecovery(archiveID, current, certificate, keys, recovery);
+  else verifyStep(archiveID, current, certificate, keys);
+  return { header: certificate.header, ...keys };
 }
 
 /**
@@ -44,7 +47,7 @@ export function verifyChain(archiveID, genesis, { transitions = [], latest }) {
     check(equalBytes(header.encoding, current.header.encoding), `epoch ${header.epoch} differs from the trusted header`);
     return header;
   }
-  const last = changesVoters(header) ? transitions.findLast(({ certificate }) => certificate.header.epoch === header.epoch) : { voters: current.voters };
+  const last = changesVoters(header) ? transitions.findLast(({ certificate }) => certificate.header.epoch === header.epoch) : current;
   check(last, `epoch ${header.epoch} changes the voter set, and the chain lacks its transition`);
   return advanceCheckpoint(archiveID, current, { ...last, certificate: latest }).header;
 }

@@ -59,6 +59,7 @@ const membership = structure({
       capacity: optional(uint64),
       doubleVoteApplied: flag,
       voteEndedEpoch: optional(uint64),
+      aggregationKey: optional(bytes()),
     }),
   ),
   purges: optional(list(structure({ id: hash, epoch: uint64 }))),
@@ -96,7 +97,11 @@ export const vote = structure({ type: uint8, incarnation, epoch: uint64, round: 
 
 export const certificate = structure({
   header,
-  commits: structure({ round: uint64, signatures: list(tuple({ voterIndex: uint32, incarnation, signature })) }),
+  commits: structure({
+    round: uint64,
+    signatures: list(tuple({ voterIndex: uint32, incarnation, signature })),
+    aggregate: optional(structure({ signers: bytes(), sum: bytes(192) })),
+  }),
 });
 
 export const authority = structure({ adminKeys: list(key), adminThreshold: uint64, voters: list(key), operatorKeys: list(key) });
@@ -110,7 +115,7 @@ export const recovery = structure({
 });
 
 export const chain = structure({
-  transitions: optional(list(structure({ certificate, voters: list(key), recovery: optional(recovery) }))),
+  transitions: optional(list(structure({ certificate, voters: list(key), recovery: optional(recovery), aggregationKeys: optional(list(bytes())) }))),
   latest: certificate,
   ancestry: optional(structure({ headerHash: hash, path: list(hash) })),
 });

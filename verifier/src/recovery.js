@@ -6,7 +6,7 @@ import { buildStructure, changesVoters, computeQuorum, EPOCHS_PER_GENERATION, ha
 import * as messages from "./messages.js";
 import { hashInDomain, verifySignature, ZERO_HASH } from "./signing.js";
 
-/** @import { Certificate, Checkpoint, Header } from "./header.js" */
+/** @import { Certificate, Checkpoint, Header, VoterKeys } from "./header.js" */
 
 /**
  * @typedef {ReturnType<typeof messages.recovery>} Recovery
@@ -27,7 +27,7 @@ export function buildAuthority({ adminKeys, adminThreshold, operators }) {
 export const hashAuthority = (authority) => hashInDomain("recovery-authority/1", authority.encoding);
 
 /** @type {(certificate: Certificate) => boolean} */
-const hasCommits = ({ commits }) => commits.round !== 0n || commits.signatures.length > 0;
+const hasCommits = ({ commits }) => commits.round !== 0n || commits.signatures.length > 0 || commits.aggregate !== undefined;
 
 /** @type {(archiveID: Uint8Array, first: Header, recovery: Recovery) => void} */
 function checkAuthorized(archiveID, first, { base, authorities = [], baseMembers, endorsements }) {
@@ -50,7 +50,7 @@ function checkAuthorized(archiveID, first, { base, authorities = [], baseMembers
   check(signedCount >= computeQuorum(authority.voters.length), `the recovery is signed for ${signedCount} of ${authority.voters.length} voters`);
 }
 
-/** @type {(certificate: Certificate, nextVoters: Uint8Array[], recovery: Recovery) => void} */
+/** @type {(certificate: Certificate, nextVoters: VoterKeys, recovery: Recovery) => void} */
 function checkFirstHeader(certificate, nextVoters, { record, base: { header: base }, encoding }) {
   const { header } = certificate;
   const requirements = {
@@ -70,18 +70,18 @@ function checkFirstHeader(certificate, nextVoters, { record, base: { header: bas
 
 /**
  * Checks a step with a recovery.
- * @type {(archiveID: Uint8Array, current: Checkpoint, certificate: Certificate, nextVoters: Uint8Array[], recovery: Recovery) => void}
+ * @type {(archiveID: Uint8Array, current: Checkpoint, certificate: Certificate, nextVoters: VoterKeys, recovery: Recovery) => void}
  */
 export function verifyRecovery(archiveID, current, certificate, nextVoters, recovery) {
   checkFirstHeader(certificate, nextVoters, recovery);
   const { base } = recovery;
   const isProvenByChain = base.header.epoch === 0n || changesVoters(base.header);
   if (!isProvenByChain && base.header.epoch > current.header.epoch) {
-    verifyStep(archiveID, current, base, current.voters);
+    verifyStep(archiveID, current, base, current);
   } else {
     check(equalBytes(base.header.encoding, current.header.encoding), `the recovery continues from epoch ${base.header.epoch}, which the chain lacks`);
     if (isProvenByChain) check(!hasCommits(base), "the base of the recovery must have no commits");
-    else verifyCommits(archiveID, current.voters, base);
+    else verifyCommits(archiveID, current, base);
   }
   checkAuthorized(archiveID, certificate.header, recovery);
 }

@@ -13,12 +13,15 @@ const encodeDomain = (domain) => utf8ToBytes(`mirrormesh/${domain}\0`);
 /** @type {(domain: string, data: Uint8Array) => Uint8Array} */
 export const hashInDomain = (domain, data) => blake3(concatBytes(encodeDomain(domain), data));
 
+/** @type {(messageType: string, archiveID: Uint8Array, payload: Uint8Array) => Uint8Array} */
+export const buildSignedBytes = (messageType, archiveID, payload) => concatBytes(encodeDomain(messageType), archiveID, payload);
+
 /**
  * Throws unless the signature is valid by ZIP 215 and the signer's key is not of small order.
  * @type {(messageType: string, archiveID: Uint8Array, envelope: {signer: Uint8Array, payload: Uint8Array, signature: Uint8Array}) => void}
  */
 export function verifySignature(messageType, archiveID, { signer, payload, signature }) {
-  const message = concatBytes(encodeDomain(messageType), archiveID, payload);
+  const message = buildSignedBytes(messageType, archiveID, payload);
   check(ed25519.verify(signature, message, signer, { zip215: true }), `invalid signature of ${messageType}`);
   check(!ed25519.Point.fromBytes(signer, true).isSmallOrder(), `the signer of ${messageType} has a key of small order`);
 }

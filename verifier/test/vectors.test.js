@@ -33,7 +33,7 @@ for (const { file, valid, kind, server } of index.vectors) {
 for (const file of readdirSync(join(VECTORS, "certificate"))) {
   test(`certificate ${file}`, () => {
     const data = readVector(`certificate/${file}`);
-    const hasOwnArchive = /^(valid|invalid-deleted-file|invalid-recovery)/.test(file);
+    const hasOwnArchive = /^(valid|invalid-deleted-file|invalid-recovery|invalid-aggregate)/.test(file);
     const archiveID = hasOwnArchive ? parseHash(JSON.parse(data.toString()).archive_id, "archive_id") : certificateArchiveID;
     const verify = () => verifyCertificate(data, archiveID);
     if (file.startsWith("valid")) assert.deepEqual(verify().paths, ["data/é #1.csv", "data/99"]);

@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -112,6 +113,12 @@ type checkpointFile struct {
 	// HeaderHash detects a damaged file.
 	HeaderHash signing.Hash        `cbor:"4,keyasint"`
 	Distances  []protocol.Distance `cbor:"5,keyasint,omitempty"`
+	// AggregationKeys are those of Voters.
+	AggregationKeys []aggregate.PublicKey `cbor:"6,keyasint,omitempty"`
+}
+
+func getSavedKeys(saved checkpointFile) membership.VoterKeys {
+	return membership.VoterKeys{Voters: saved.Voters, AggregationKeys: saved.AggregationKeys}
 }
 
 func newEpochTracker(archiveID signing.Hash, checkpoint certificate.Checkpoint, stateDirectory string) (*epochTracker, error) {
@@ -124,7 +131,7 @@ func newEpochTracker(archiveID signing.Hash, checkpoint certificate.Checkpoint, 
 		}
 		tracker.savedDistances = saved.Distances
 		if saved.Header.Epoch > checkpoint.Header.Epoch {
-			checkpoint = certificate.Checkpoint{Header: saved.Header, Voters: saved.Voters}
+			checkpoint = certificate.Checkpoint{Header: saved.Header, VoterKeys: getSavedKeys(saved)}
 		}
 	}
 	tracker.Newest.Store(&checkpoint)
@@ -167,7 +174,7 @@ func (t *epochTracker) verify(base certificate.Checkpoint, answer protocol.Answe
 // its chain. A header in the epoch of newest needs neither, and must equal it.
 func isProvenByFreshness(answer protocol.Answer, newest certificate.Checkpoint) bool {
 	latest := answer.Chain.Latest
-	return len(answer.Freshness) > 0 && len(latest.Commits.Signatures) == 0 && !latest.Header.ChangesVoters() && latest.Header.Epoch != newest.Header.Epoch
+	return len(answer.Freshness) > 0 && !certificate.HasCommits(latest) && !latest.Header.ChangesVoters() && latest.Header.Epoch != newest.Header.Epoch
 }
 
 // adopt makes a verified checkpoint the newest, unless a newer one is known. It saves the checkpoint
@@ -196,7 +203,7 @@ func (t *epochTracker) load() (checkpointFile, error) {
 		return checkpointFile{}, fmt.Errorf("read the newest known epoch: %w", err)
 	}
 	saved, err := signing.Decode[checkpointFile](data)
-	if err != nil || saved.Version != checkpointFileVersion || saved.HeaderHash != saved.Header.Hash() || saved.Header.NextVoterSetHash != saved.Voters.Hash() {
+	if err != nil || saved.Version != checkpointFileVersion || saved.HeaderHash != saved.Header.Hash() || saved.Header.NextVoterSetHash != getSavedKeys(saved).HashVoters() {
 		return checkpointFile{}, nil
 	}
 	saved.Distances = protocol.FilterDistances(saved.Distances)
@@ -242,7 +249,7 @@ func (t *epochTracker) save(distances []protocol.Distance) error {
 	if distances == nil {
 		distances = saved.Distances
 	}
-	data := signing.Encode(checkpointFile{checkpointFileVersion, newest.Header, newest.Voters, newest.Header.Hash(), distances})
+	data := signing.Encode(checkpointFile{checkpointFileVersion, newest.Header, newest.Voters, newest.Header.Hash(), distances, newest.AggregationKeys})
 	if err := durable.WriteFile(t.filePath, data, 0o600); err != nil {
 		return fmt.Errorf("save the newest epoch: %w", err)
 	}

@@ -43,7 +43,7 @@ type historyChange struct {
 // buildLedgerPosition describes the ledger at state to [certificate.Decide].
 func (s *Service) buildLedgerPosition(state *ledger.State) certificate.Position {
 	own := certificate.Position{
-		Checkpoint: state.Checkpoint(), Members: state.Members, GenesisVoters: s.ledger.Genesis().Members.VoterSet(),
+		Checkpoint: state.Checkpoint(), Members: state.Members, GenesisVoters: membership.GetVoterKeys(s.ledger.Genesis().Members),
 		IsVoter: slices.Contains(state.Voters, s.self), AcceptedHeaderHash: s.halts.get().AcceptedHeaderHash,
 		FindHeaderHash: func(epoch uint64) (signing.Hash, bool) {
 			hash, err := state.History.FindHeaderHash(epoch)
@@ -221,7 +221,7 @@ func (s *Service) checkAnchor() {
 	}
 	hash, hashErr := state.History.FindHeaderHash(header.Epoch)
 	voters, votersErr := s.ledger.FindVoters(header.Epoch + 1)
-	if (hashErr == nil && hash != header.Hash()) || (votersErr == nil && !slices.Equal(voters, anchor.Checkpoint.Voters)) {
+	if (hashErr == nil && hash != header.Hash()) || (votersErr == nil && !slices.Equal(voters.Voters, anchor.Checkpoint.Voters)) {
 		decision := certificate.Decision{Action: certificate.Halt, Reason: fmt.Sprintf("the ledger's epoch=%d differs from that of the anchor file or the archive file", header.Epoch)}
 		s.applyDecision(state, s.buildLedgerPosition(state), s.self, certificate.Chain{Latest: certificate.Certificate{Header: header, Commits: anchor.Commits}}, decision)
 	}

@@ -68,7 +68,7 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
 	defer time.AfterFunc(slowFetchDelay, func() {
-		if response.Certificate.Header.ParentHash == state.HeaderHash && response.Certificate.Verify(s.ledger.ArchiveID(), state.Voters) == nil {
+		if response.Certificate.Header.ParentHash == state.HeaderHash && response.Certificate.Verify(s.ledger.ArchiveID(), state.Checkpoint().VoterKeys) == nil {
 			s.recordCertifiedHeader(response.Certificate.Header, peer)
 		}
 	}).Stop()

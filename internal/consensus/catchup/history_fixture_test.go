@@ -110,7 +110,7 @@ func advanceAt(t *testing.T, l *ledgertest.Ledger, now time.Time) {
 	t.Helper()
 	proposal, err := l.BuildProposal(nil, now)
 	if err == nil {
-		err = l.Commit(certificatetest.Certify(l.Archive, l.Current().Voters, proposal.Header), proposal.Set)
+		err = l.Commit(certificatetest.Certify(l.Archive, l.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set)
 	}
 	if err != nil {
 		t.Fatal(err)

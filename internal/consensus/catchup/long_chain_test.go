@@ -18,8 +18,9 @@ func buildVoteMoves(sole membershiptest.Archive, transitionCount, partTransition
 	transitions := make([]certificate.Transition, transitionCount)
 	for index := range transitions {
 		next := membership.VoterSet{sole.ServerKeys[1-index%2].Public()}
-		header := certificate.Header{Epoch: uint64(2*index + 2), VoterSetHash: voters.Hash(), NextVoterSetHash: next.Hash(), MembershipRoot: members.Root()}
-		transitions[index], voters = certificate.Transition{Certificate: certificatetest.Certify(sole, voters, header), NextVoters: next}, next
+		keys, nextKeys := membership.VoterKeys{Voters: voters}, membership.VoterKeys{Voters: next}
+		header := certificate.Header{Epoch: uint64(2*index + 2), VoterSetHash: keys.HashVoters(), NextVoterSetHash: nextKeys.HashVoters(), MembershipRoot: members.Root()}
+		transitions[index], voters = certificate.NewTransition(certificatetest.Certify(sole, keys, header), nextKeys), next
 	}
 	for part := range slices.Chunk(transitions, partTransitionCount) {
 		parts = append(parts, snapshotResponse{Chain: certificate.Chain{Transitions: part, Latest: part[len(part)-1].Certificate}, IsPartial: true})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -21,6 +22,8 @@ const (
 	collectionTimeout = 1500 * time.Millisecond
 	// maxHeaderCount bounds the headers that one collection tries, since epochs may follow each other during it.
 	maxHeaderCount = 3
+	// maxSignResponseBytes bounds the answer of one voter.
+	maxSignResponseBytes = 512
 )
 
 // collector asks every voter for its statement.
@@ -52,9 +55,10 @@ func (c *collector) collectCertificate(ctx context.Context, request certificateR
 			})
 		})
 		collected := freshness.Certificate{Header: state.Header, ExpiryUnixMilli: request.ExpiryUnixMilli, NonceRoot: request.Nonce, IsInstant: request.IsInstant}
-		collected.Shares = c.collectShares(ctx, state, collected.GetStatement(), onRefusal)
+		var aggregable map[uint32]aggregate.Share
+		collected.Shares, aggregable = c.collectShares(ctx, state, collected.GetStatement(), onRefusal)
 		if len(collected.Shares) >= freshness.CountRequiredShares(len(state.Voters)) {
-			result.CompareAndSwap(nil, NewProof(collected))
+			result.CompareAndSwap(nil, NewProof(aggregateCertificate(c.config.Ledger.ArchiveID(), state.Checkpoint().VoterKeys, collected, aggregable)))
 			cancel()
 		}
 	}
@@ -66,12 +70,12 @@ func (c *collector) collectCertificate(ctx context.Context, request certificateR
 	return nil, fmt.Errorf("too few voters sign a freshness statement for epoch=%d", c.config.Ledger.Current().Header.Epoch)
 }
 
-// collectShares returns verified shares. If one suffices, it then waits as long again for a quorum, which also
-// proves the header to a reader.
-func (c *collector) collectShares(ctx context.Context, state *ledger.State, statement freshness.Statement, onRefusal func()) (shares []freshness.Share) {
+// collectShares returns verified signatures, and by voter index the unverified shares that came with them.
+// If one signature suffices, it then waits as long again for a quorum, which also proves the header to a reader.
+func (c *collector) collectShares(ctx context.Context, state *ledger.State, statement freshness.Statement, onRefusal func()) (shares []freshness.Share, aggregable map[uint32]aggregate.Share) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	startedAt := time.Now()
+	startedAt, aggregable := time.Now(), map[uint32]aggregate.Share{}
 	for index, response := range callVoters[signResponse](ctx, c.config.Network, state.Voters, MethodSign, signRequest{state.Header.Epoch, statement}) {
 		voter := state.Voters[index]
 		if response.Signature == nil {
@@ -83,6 +87,7 @@ func (c *collector) collectShares(ctx context.Context, state *ledger.State, stat
 			continue
 		}
 		shares = append(shares, freshness.Share{VoterIndex: uint32(index), Signature: *response.Signature})
+		aggregable[uint32(index)] = response.Share
 		if len(shares) == state.Voters.QuorumSize() {
 			break
 		} else if len(shares) == freshness.CountRequiredShares(len(state.Voters)) {
@@ -90,7 +95,7 @@ func (c *collector) collectShares(ctx context.Context, state *ledger.State, stat
 		}
 	}
 	slices.SortFunc(shares, func(a, b freshness.Share) int { return cmp.Compare(a.VoterIndex, b.VoterIndex) })
-	return shares
+	return shares, aggregable
 }
 
 // callVoters calls all voters at once, and yields the index and the response of each that answers before ctx ends.
@@ -111,7 +116,7 @@ func callVoters[Response any](ctx context.Context, network transport.Network, vo
 				next := result{index: index}
 				encoded, err := network.Call(ctx, voter, method, encodedRequest)
 				if next.err = err; err == nil {
-					next.response, next.err = signing.Decode[Response](encoded[:min(len(encoded), maxRequestBytes)])
+					next.response, next.err = signing.Decode[Response](encoded[:min(len(encoded), maxSignResponseBytes)])
 				}
 				results <- next
 			})

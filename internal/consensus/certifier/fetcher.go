@@ -199,5 +199,5 @@ func (f *fetcher) verifyCertificate(ctx context.Context, received freshness.Cert
 	if storedHash, err := state.History.FindHeaderHash(header.Epoch); header.RecordHash != state.Header.RecordHash || (err == nil && storedHash != header.Hash()) {
 		return fmt.Errorf("%w: its header of epoch=%d is of another history than the ledger", freshness.ErrInvalid, header.Epoch)
 	}
-	return received.Verify(store.ArchiveID(), state.Voters)
+	return received.Verify(store.ArchiveID(), state.Checkpoint().VoterKeys)
 }

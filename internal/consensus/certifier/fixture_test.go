@@ -47,8 +47,11 @@ type testServer struct {
 
 // runMesh starts every server. All have finished Restart, and are older than a statement's lifetime.
 func runMesh(t *testing.T, voterCount, mirrorCount int, test func(*testMesh)) {
+	runArchiveMesh(t, membershiptest.New(voterCount, voterCount+mirrorCount), test)
+}
+
+func runArchiveMesh(t *testing.T, archive membershiptest.Archive, test func(*testMesh)) {
 	synctest.Test(t, func(t *testing.T) {
-		archive := membershiptest.New(voterCount, voterCount+mirrorCount)
 		m := &testMesh{t: t, archive: archive, network: transporttest.NewMesh(), source: ledgertest.Open(t, archive)}
 		m.network.SetDelay(oneWayDelay)
 		keys := slices.Clone(m.source.Current().Voters)

@@ -100,7 +100,7 @@ func TestOneFastClockPermitsNoReplay(t *testing.T) {
 			m.source.Advance()
 			time.Sleep(liar.collectWait())
 			time.Sleep(time.Until(time.UnixMilli(replayed.ExpiryUnixMilli)) - time.Second)
-			if _, err := replayed.CheckExpiry(time.Now()); err == nil && replayed.Verify(m.archive.ID, old.Voters) == nil {
+			if _, err := replayed.CheckExpiry(time.Now()); err == nil && replayed.Verify(m.archive.ID, old.Checkpoint().VoterKeys) == nil {
 				t.Errorf("voterCount=%d: a certificate of epoch 0 is valid an hour after a command of epoch 1", voterCount)
 			}
 		})
@@ -167,7 +167,7 @@ func TestChangeOfVotersMarksNoRead(t *testing.T) {
 		if result := m.readFor(5*time.Second, 100*time.Millisecond, m.servers); result.markedCount > 0 {
 			t.Errorf("%+v, expected no marked read", result)
 		}
-		if proof := m.servers[5].FindProof(m.t.Context()); proof.Verify(m.archive.ID, state.Voters) != nil {
+		if proof := m.servers[5].FindProof(m.t.Context()); proof.Verify(m.archive.ID, state.Checkpoint().VoterKeys) != nil {
 			t.Errorf("the certificate of epoch=%d is not that of the new voters", proof.Header.Epoch)
 		}
 	})
@@ -260,7 +260,7 @@ func TestNoncesShareOneCertificate(t *testing.T) {
 						if err == nil && (parsed.CheckNonce(nonce) != nil || parsed.CheckNonce(signing.Hash{1}) == nil) {
 							err = fmt.Errorf("the certificate does not prove exactly nonce %d", index)
 						} else if err == nil {
-							err = parsed.Verify(m.archive.ID, m.source.Current().Voters)
+							err = parsed.Verify(m.archive.ID, m.source.Current().Checkpoint().VoterKeys)
 						}
 						errs <- err
 					}()

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/deadline"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -28,6 +29,8 @@ type signRequest struct {
 type signResponse struct {
 	Signature  *signing.Signature `cbor:"1,keyasint,omitempty"`
 	LaterEpoch uint64             `cbor:"2,keyasint,omitempty"`
+	// Share accompanies Signature if the voter has an aggregation key.
+	Share aggregate.Share `cbor:"3,keyasint,omitempty"`
 }
 
 type acknowledgeResponse struct {
@@ -39,6 +42,7 @@ type acknowledgeResponse struct {
 type Signer struct {
 	config    Config
 	startedAt time.Time
+	shares    *shareSigner
 
 	mutex sync.Mutex
 	rules *deadline.State
@@ -47,7 +51,10 @@ type Signer struct {
 }
 
 func newSigner(config Config) *Signer {
-	return &Signer{config: config, startedAt: time.Now(), rules: deadline.New(0, config.Ledger.Current().Header.Epoch), changed: make(chan struct{})}
+	return &Signer{
+		config: config, startedAt: time.Now(), shares: &shareSigner{config: config},
+		rules: deadline.New(0, config.Ledger.Current().Header.Epoch), changed: make(chan struct{}),
+	}
 }
 
 // OnLock must be called for each lock of the voter, before it sends the commit.
@@ -118,7 +125,8 @@ func (s *Signer) signStatement(ctx context.Context, from signing.PublicKey, requ
 		})
 		switch {
 		case err == nil:
-			return signResponse{Signature: new(signing.Sign(s.config.Key, s.config.Ledger.ArchiveID(), request.Statement).Signature)}, nil
+			signed := signing.Sign(s.config.Key, s.config.Ledger.ArchiveID(), request.Statement)
+			return signResponse{Signature: &signed.Signature, Share: s.shares.signShare(from, request.Statement)}, nil
 		case errors.Is(err, deadline.ErrSuperseded):
 			return response, nil
 		case errors.Is(err, deadline.ErrUnverified), errors.Is(err, deadline.ErrRestarting), errors.Is(err, deadline.ErrLocked):

@@ -3,6 +3,8 @@ package epoch
 import (
 	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -47,15 +49,20 @@ func (b *messageBuffer) take(epoch uint64) (taken []deferredMessage) {
 
 // estimateBytes returns the size of the variable-length fields of m.
 func (m *Message) estimateBytes() int {
-	size := len(m.ChangeSet) + 4*len(m.RelayTo)
-	if m.Entry != nil {
-		size += signatureBytes * len(m.Entry.Signatures)
-	}
-	if m.Quorum != nil {
-		size += signatureBytes * len(m.Quorum.Signatures)
-	}
+	size := len(m.ChangeSet) + 4*len(m.RelayTo) + estimateQuorumBytes(m.Entry) + estimateQuorumBytes(m.Quorum)
 	if m.Lock != nil {
-		size += signatureBytes * len(m.Lock.Prepares.Signatures)
+		size += estimateQuorumBytes(&m.Lock.Prepares)
 	}
 	return size
+}
+
+// estimateQuorumBytes omits the size of a valid sum, which does not vary.
+func estimateQuorumBytes(quorum *certificate.Quorum) (size int) {
+	if quorum == nil {
+		return 0
+	}
+	if quorum.Aggregate != nil {
+		size = len(quorum.Aggregate.Signers) + max(0, len(quorum.Aggregate.Sum)-aggregate.ShareBytes)
+	}
+	return size + signatureBytes*len(quorum.Signatures)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -24,6 +25,8 @@ type Parent struct {
 	// Voters and Witnesses are those of the next epoch. Only a sole voter has witnesses.
 	Voters    membership.VoterSet
 	Witnesses []signing.PublicKey
+	// AggregationKeys are those of Voters.
+	AggregationKeys []aggregate.PublicKey
 	// Age is how long ago the epoch was certified.
 	Age time.Duration
 	// MaxBuildTime is how long a proposer may need, beyond a few round timeouts, to build on this epoch.
@@ -80,30 +83,6 @@ type Application interface {
 
 func (c Config) isDisconnected(voter signing.PublicKey) bool {
 	return c.IsDisconnected != nil && voter != c.Key && c.IsDisconnected(voter)
-}
-
-// Signatures is the signature scheme of votes. The server uses [Ed25519Signatures].
-type Signatures interface {
-	// SignVote signs with the key in [Config].
-	SignVote(vote certificate.Vote) signing.Signature
-	// VerifyVotes verifies every signature in quorum, whose voter indexes are in range.
-	VerifyVotes(voters membership.VoterSet, voteType certificate.VoteType, epoch uint64, headerHash signing.Hash, quorum certificate.Quorum) error
-}
-
-// Ed25519Signatures implements [Signatures] with batch verification.
-type Ed25519Signatures struct {
-	ArchiveID signing.Hash
-	Key       signing.PrivateKey
-}
-
-// SignVote implements [Signatures].
-func (s Ed25519Signatures) SignVote(vote certificate.Vote) signing.Signature {
-	return signing.Sign(s.Key, s.ArchiveID, vote).Signature
-}
-
-// VerifyVotes implements [Signatures].
-func (s Ed25519Signatures) VerifyVotes(voters membership.VoterSet, voteType certificate.VoteType, epoch uint64, headerHash signing.Hash, quorum certificate.Quorum) error {
-	return quorum.VerifySignatures(s.ArchiveID, voters, voteType, epoch, headerHash)
 }
 
 // State is what a voter keeps on disk. Prepares are not part of it: Restart abstains from

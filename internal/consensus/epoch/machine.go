@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -91,7 +92,7 @@ func (m *Machine) Advance(now time.Duration, parent Parent) Effects {
 		epoch: parent.Epoch + 1, signerSet: newSignerSet(parent, m.config.Application.IsExcluded),
 		maxBuildTime: buildTimeoutCount*m.config.RoundTimeout + parent.MaxBuildTime,
 		dueAt:        now + m.config.EpochInterval - min(max(parent.Age, 0), m.config.EpochInterval),
-		votes:        voteLog{epoch: parent.Epoch + 1, voters: parent.Voters},
+		votes:        voteLog{epoch: parent.Epoch + 1, keys: membership.VoterKeys{Voters: parent.Voters, AggregationKeys: parent.AggregationKeys}},
 	}
 	m.selfIndex, m.round = slices.Index(m.signers, m.config.Key), roundState{startedAt: now}
 	switch {

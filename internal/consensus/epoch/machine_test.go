@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
@@ -49,7 +50,7 @@ func (testApplication) CheckProposal(header certificate.Header, changeSet []byte
 func newReadyMachine(t testing.TB) *Machine {
 	key := testArchive.ServerKeys[testVoter]
 	m := New(Config{
-		Key: key.Public(), Incarnation: signing.Incarnation{9}, Signatures: Ed25519Signatures{testArchive.ID, key},
+		Key: key.Public(), Incarnation: signing.Incarnation{9}, Signatures: NewSignatures(testArchive.ID, key),
 		Application: testApplication{}, RoundTimeout: time.Second, EpochInterval: time.Minute,
 	}, State{})
 	m.Advance(0, Parent{Epoch: 0, Voters: testVoters})
@@ -85,7 +86,7 @@ func signVote(voter int, vote certificate.Vote) *SignedVote {
 
 func newLock(variant byte, round uint64) *Lock {
 	vote := certificate.Vote{Type: certificate.Prepare, Epoch: testEpoch, Round: round, HeaderHash: newHeader(variant).Hash()}
-	return &Lock{Header: newHeader(variant), Prepares: certificatetest.SignQuorum(testArchive, testVoters, vote)}
+	return &Lock{Header: newHeader(variant), Prepares: certificatetest.SignQuorum(testArchive, membership.VoterKeys{Voters: testVoters}, vote)}
 }
 
 func newProposal(variant byte, round uint64, lock *Lock) (proposer int, message *Message) {
@@ -95,7 +96,7 @@ func newProposal(variant byte, round uint64, lock *Lock) (proposer int, message 
 		Vote: signVote(proposer, certificate.Vote{Type: certificate.Proposal, Epoch: testEpoch, Round: round, HeaderHash: header.Hash()}),
 	}
 	if round > 0 {
-		message.Entry = new(certificatetest.SignQuorum(testArchive, testVoters, certificate.Vote{Type: certificate.Timeout, Epoch: testEpoch, Round: round - 1}))
+		message.Entry = new(certificatetest.SignQuorum(testArchive, membership.VoterKeys{Voters: testVoters}, certificate.Vote{Type: certificate.Timeout, Epoch: testEpoch, Round: round - 1}))
 	}
 	return proposer, message
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -67,6 +68,8 @@ type SignedVote struct {
 	Voter     signing.PublicKey `cbor:"1,keyasint"`
 	Vote      certificate.Vote  `cbor:"2,keyasint"`
 	Signature signing.Signature `cbor:"3,keyasint"`
+	// Share signs Vote with a zero incarnation, if Voter has an aggregation key. A proposal has none.
+	Share aggregate.Share `cbor:"4,keyasint,omitempty"`
 }
 
 // Assemble returns the envelope that evidence holds.
@@ -154,6 +157,8 @@ func (m *Message) Validate() error {
 		m.Header != nil && m.Header.Epoch != m.Epoch,
 		m.Lock != nil && (m.Lock.Header.Epoch != m.Epoch || m.Lock.Prepares.Round > m.Round):
 		return fmt.Errorf("%w: a vote, header or lock does not belong to epoch=%d round=%d", ErrInvalidMessage, m.Epoch, m.Round)
+	case m.Vote != nil && len(m.Vote.Share) > aggregate.ShareBytes, m.Observed != nil && len(m.Observed.Share) > aggregate.ShareBytes:
+		return fmt.Errorf("%w: a share exceeds %d bytes", ErrInvalidMessage, aggregate.ShareBytes)
 	case !m.hasRequiredFields():
 		return fmt.Errorf("%w: kind=%d is unknown or lacks a required field", ErrInvalidMessage, m.Kind)
 	}

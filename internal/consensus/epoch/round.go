@@ -51,6 +51,10 @@ func (r *roundState) getProposedHash() signing.Hash {
 func (m *Machine) signVote(voteType certificate.VoteType, headerHash signing.Hash) *SignedVote {
 	vote := certificate.Vote{Type: voteType, Incarnation: m.config.Incarnation, Epoch: m.epoch, Round: m.round.number, HeaderHash: headerHash}
 	signed := &SignedVote{Voter: m.config.Key, Vote: vote, Signature: m.config.Signatures.SignVote(vote)}
+	if voteType != certificate.Proposal && m.votes.keys.HasAggregationKey(m.config.Key) {
+		vote.Incarnation = signing.Incarnation{}
+		signed.Share = m.config.Signatures.SignShare(vote)
+	}
 	m.recordVote(&m.votes, *signed, true)
 	return signed
 }
@@ -122,7 +126,7 @@ func (m *Machine) aggregatePrepares() {
 	hash := m.round.proposal.vote.Vote.HeaderHash
 	if prepares := m.assembleQuorum(certificate.Prepare, m.round.number, hash, m.voters.QuorumSize()); prepares != nil {
 		m.round.hasAggregatedPrepares = true
-		lock := &Lock{Header: m.round.proposal.header, Prepares: *prepares}
+		lock := &Lock{Header: m.round.proposal.header, Prepares: *aggregateQuorum(m.config.Signatures, &m.votes, certificate.Prepare, hash, prepares)}
 		m.broadcast(&Message{Kind: KindPrepared, Lock: lock})
 		m.offers = append(m.offers, lockOffer{senderIndex: m.selfIndex, lock: lock, hash: hash})
 		m.adoptLocks()
@@ -148,7 +152,7 @@ func (m *Machine) aggregateCommits() {
 	header, hash := m.round.proposal.header, m.round.proposal.vote.Vote.HeaderHash
 	if commits := m.assembleQuorum(certificate.Commit, m.round.number, hash, m.voters.QuorumSize()); commits != nil {
 		m.round.hasAggregatedCommits = true
-		message := &Message{Kind: KindDecision, Header: &header, Quorum: commits}
+		message := &Message{Kind: KindDecision, Header: &header, Quorum: aggregateQuorum(m.config.Signatures, &m.votes, certificate.Commit, hash, commits)}
 		m.send(message, slices.Concat(m.signers[:m.selfIndex], m.signers[m.selfIndex+1:])...)
 		m.receiveDecision(m.selfIndex, message)
 	}

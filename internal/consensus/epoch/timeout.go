@@ -264,7 +264,7 @@ func (m *Machine) aggregateTimeouts() {
 		m.timeOut()
 	}
 	if entry := m.assembleQuorum(certificate.Timeout, t.round, signing.Hash{}, m.voters.QuorumSize()); entry != nil {
-		m.enterRound(entry, t.isAggregator)
+		m.enterRound(aggregateQuorum(m.config.Signatures, &m.votes, certificate.Timeout, signing.Hash{}, entry), t.isAggregator)
 		return
 	}
 	if !t.isAggregator || len(t.votes) < m.getBlockingCount() || state.forwardAt == Never {
@@ -277,7 +277,7 @@ func (m *Machine) aggregateTimeouts() {
 	if m.hasElapsed(state.forwardAt) {
 		if timeouts := m.assembleQuorum(certificate.Timeout, t.round, signing.Hash{}, m.getBlockingCount()); timeouts != nil {
 			state.forwardAt = Never
-			m.broadcast(&Message{Kind: KindTimeouts, Entry: m.round.entry, Quorum: timeouts})
+			m.broadcast(&Message{Kind: KindTimeouts, Entry: m.round.entry, Quorum: aggregateQuorum(m.config.Signatures, &m.votes, certificate.Timeout, signing.Hash{}, timeouts)})
 		}
 	}
 }

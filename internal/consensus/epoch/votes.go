@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -16,7 +17,7 @@ const voteWindow = 2
 // voteLog holds the first vote of each voter for each round and type of one epoch.
 type voteLog struct {
 	epoch   uint64
-	voters  membership.VoterSet
+	keys    membership.VoterKeys
 	round   uint64
 	tallies []*tally
 }
@@ -33,6 +34,8 @@ type tally struct {
 type loggedVote struct {
 	certificate.VoteSignature
 	headerHash signing.Hash
+	// share is never verified by itself.
+	share aggregate.Share
 	// A vote from its own authenticated sender is verified late, in a batch.
 	isVerified, isReported bool
 }
@@ -66,7 +69,7 @@ func (l *voteLog) findVote(vote certificate.Vote, voterIndex int) *loggedVote {
 
 // listAbsentVoters returns the voters without a vote of voteType in the current round.
 func (l *voteLog) listAbsentVoters(voteType certificate.VoteType) (absent []signing.PublicKey) {
-	for index, voter := range l.voters {
+	for index, voter := range l.keys.Voters {
 		if l.findVote(certificate.Vote{Type: voteType, Round: l.round}, index) == nil {
 			absent = append(absent, voter)
 		}
@@ -77,7 +80,7 @@ func (l *voteLog) listAbsentVoters(voteType certificate.VoteType) (absent []sign
 // isBlockedWith reports whether the current round has a timeout, and the voters without one are no quorum unless disconnected ones count.
 func (l *voteLog) isBlockedWith(isDisconnected func(signing.PublicKey) bool) bool {
 	return l.findTally(certificate.Timeout, l.round) != nil &&
-		len(slices.DeleteFunc(l.listAbsentVoters(certificate.Timeout), isDisconnected)) < l.voters.QuorumSize()
+		len(slices.DeleteFunc(l.listAbsentVoters(certificate.Timeout), isDisconnected)) < l.keys.Voters.QuorumSize()
 }
 
 func (t *tally) searchVoter(voterIndex int) (position int, found bool) {
@@ -87,7 +90,7 @@ func (t *tally) searchVoter(voterIndex int) (position int, found bool) {
 // recordVote adds a vote, and reports it if it conflicts with an earlier one. Unless
 // isVerified is set, the vote came from its own voter.
 func (m *Machine) recordVote(log *voteLog, signed SignedVote, isVerified bool) {
-	vote, voterIndex := signed.Vote, slices.Index(log.voters, signed.Voter)
+	vote, voterIndex := signed.Vote, slices.Index(log.keys.Voters, signed.Voter)
 	if voterIndex < 0 || !log.isInWindow(vote.Round) {
 		return
 	}
@@ -98,7 +101,7 @@ func (m *Machine) recordVote(log *voteLog, signed SignedVote, isVerified bool) {
 	}
 	received := loggedVote{
 		VoteSignature: certificate.VoteSignature{VoterIndex: uint32(voterIndex), Incarnation: vote.Incarnation, Signature: signed.Signature},
-		headerHash:    vote.HeaderHash, isVerified: isVerified,
+		headerHash:    vote.HeaderHash, share: signed.Share, isVerified: isVerified,
 	}
 	position, found := t.searchVoter(voterIndex)
 	if !found {
@@ -124,7 +127,7 @@ func (m *Machine) recordObservedVote(log *voteLog, signed *SignedVote) error {
 	if signed == nil {
 		return nil
 	}
-	vote, voterIndex := signed.Vote, slices.Index(log.voters, signed.Voter)
+	vote, voterIndex := signed.Vote, slices.Index(log.keys.Voters, signed.Voter)
 	if voterIndex < 0 || vote.Type < certificate.Proposal || vote.Type > certificate.Commit {
 		return fmt.Errorf("observed vote: voter=%s is not a voter, or type=%s names no header", signed.Voter, vote.Type)
 	}
@@ -134,7 +137,7 @@ func (m *Machine) recordObservedVote(log *voteLog, signed *SignedVote) error {
 		return nil
 	}
 	quorum := certificate.Quorum{Round: vote.Round, Signatures: []certificate.VoteSignature{share}}
-	if err := m.config.Signatures.VerifyVotes(log.voters, vote.Type, log.epoch, vote.HeaderHash, quorum); err != nil {
+	if err := m.config.Signatures.VerifyVotes(log.keys, vote.Type, log.epoch, vote.HeaderHash, quorum); err != nil {
 		return err
 	}
 	m.recordVote(log, *signed, true)
@@ -145,10 +148,10 @@ func (m *Machine) recordObservedVote(log *voteLog, signed *SignedVote) error {
 func (m *Machine) verifyLoggedVote(log *voteLog, t *tally, vote *loggedVote) bool {
 	if !vote.isVerified {
 		quorum := certificate.Quorum{Round: t.round, Signatures: []certificate.VoteSignature{vote.VoteSignature}}
-		vote.isVerified = m.config.Signatures.VerifyVotes(log.voters, t.voteType, log.epoch, vote.headerHash, quorum) == nil
+		vote.isVerified = m.config.Signatures.VerifyVotes(log.keys, t.voteType, log.epoch, vote.headerHash, quorum) == nil
 	}
 	if !vote.isVerified {
-		m.Distrust(log.voters[vote.VoterIndex])
+		m.Distrust(log.keys.Voters[vote.VoterIndex])
 	}
 	return vote.isVerified
 }
@@ -173,7 +176,7 @@ func (m *Machine) assembleQuorum(voteType certificate.VoteType, round uint64, he
 	if len(quorum.Signatures) < signerCount {
 		return nil
 	}
-	if m.config.Signatures.VerifyVotes(m.voters, voteType, m.epoch, headerHash, unverified) == nil {
+	if m.config.Signatures.VerifyVotes(m.votes.keys, voteType, m.epoch, headerHash, unverified) == nil {
 		for _, vote := range selected {
 			vote.isVerified = true
 		}
@@ -191,5 +194,5 @@ func (m *Machine) verifyQuorum(quorum certificate.Quorum, voteType certificate.V
 	if err := quorum.CheckSigners(len(m.voters), signerCount); err != nil {
 		return err
 	}
-	return m.config.Signatures.VerifyVotes(m.voters, voteType, m.epoch, headerHash, quorum)
+	return m.config.Signatures.VerifyVotes(m.votes.keys, voteType, m.epoch, headerHash, quorum)
 }

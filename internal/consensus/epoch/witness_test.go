@@ -33,7 +33,7 @@ func TestWitnessRepeatsACheckThatHasFailed(t *testing.T) {
 		machines := map[signing.PublicKey]*Machine{}
 		for index, key := range testArchive.ServerKeys[:2] {
 			machines[key.Public()] = New(Config{
-				Key: key.Public(), Incarnation: signing.Incarnation{9}, Signatures: Ed25519Signatures{testArchive.ID, key},
+				Key: key.Public(), Incarnation: signing.Incarnation{9}, Signatures: NewSignatures(testArchive.ID, key),
 				Application: &failingApplication{failureCount: index * failureCount}, RoundTimeout: time.Second, EpochInterval: time.Minute,
 			}, State{})
 		}

@@ -146,11 +146,11 @@ func (l *Ledger) ChainTo(state *State, afterEpoch uint64, maxBytes int) (certifi
 }
 
 // FindVoters returns the voters that certify epoch, which is at most one after the current epoch.
-func (l *Ledger) FindVoters(epoch uint64) (membership.VoterSet, error) {
-	voters := l.genesis.Members.VoterSet()
+func (l *Ledger) FindVoters(epoch uint64) (membership.VoterKeys, error) {
+	voters := membership.GetVoterKeys(l.genesis.Members)
 	err := l.database.scanBackward([]byte(transitionPrefix), makeEpochKey(transitionPrefix, epoch), func(_, value []byte) (bool, error) {
 		transition, err := signing.Decode[certificate.Transition](value)
-		voters = transition.NextVoters
+		voters = certificate.GetCheckpoint(transition).VoterKeys
 		return false, err
 	})
 	return voters, err

@@ -42,7 +42,7 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 	if header.Epoch != state.Header.Epoch+1 {
 		return ErrWrongEpoch
 	}
-	err := next.Verify(l.archiveID, state.Voters)
+	err := next.Verify(l.archiveID, state.Checkpoint().VoterKeys)
 	result := l.proposals.find(header)
 	if err == nil && result == nil {
 		result, err = l.newRules(state).ApplyCertified(header, set)
@@ -64,7 +64,7 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 			writes.set(makeHashKey(pagePrefix, page.Hash()), page.Bytes())
 		}
 		l.markGarbage(writes, result.ObsoletePages)
-		writeCertificate(writes, certificate.Transition{Certificate: next, NextVoters: result.Members.VoterSet()})
+		writeCertificate(writes, certificate.NewTransition(next, membership.GetVoterKeys(result.Members)))
 		if err := l.pruneCertificates(writes, state.Header.Epoch, header.Epoch); err != nil {
 			return err
 		}

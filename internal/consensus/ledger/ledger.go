@@ -104,7 +104,7 @@ type State struct {
 
 // Checkpoint returns the checkpoint from which later certificates are verified.
 func (s *State) Checkpoint() certificate.Checkpoint {
-	return certificate.Checkpoint{Header: s.Header, Voters: s.Voters}
+	return certificate.Checkpoint{Header: s.Header, VoterKeys: membership.GetVoterKeys(s.Members)}
 }
 
 // Superseded returns a channel that is closed once a later epoch is current.

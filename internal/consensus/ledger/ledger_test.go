@@ -49,7 +49,7 @@ func TestReopenKeepsStateAndRefusesAnotherArchive(t *testing.T) {
 		t.Errorf("Open with another genesis: err=%v, expected one that names both archives", err)
 	}
 	l = ledgertest.OpenDirectory(t, archive, directory, ledger.Options{})
-	if actual := l.Current(); actual.Header != expected.Header || actual.Voters.Hash() != expected.Voters.Hash() {
+	if actual := l.Current(); actual.Header != expected.Header || actual.Checkpoint().HashVoters() != expected.Checkpoint().HashVoters() {
 		t.Errorf("reopened header=%+v, expected %+v", actual.Header, expected.Header)
 	}
 	requireNoError(t, errors.Join(verifyIndex(t, l.Ledger), l.Close(), ledger.Discard(directory)))
@@ -221,7 +221,7 @@ func TestImportStoresOnlyVerifiedData(t *testing.T) {
 	chain.Transitions = append(chain.Transitions, certificate.Transition{Certificate: certificate.Certificate{Header: first.Header}})
 	chain.Transitions[1].Certificate.Commits = certificate.Quorum{}
 	requireNoError(t, l.Import(t.Context(), chain, members, fetch, fetchHashes))
-	requireNoError(t, l.Current().Certificate.Verify(archive.ID, third.Voters))
+	requireNoError(t, l.Current().Certificate.Verify(archive.ID, third.Checkpoint().VoterKeys))
 	if _, err := l.Certificate(1); !errors.Is(err, ledger.ErrNotStored) {
 		t.Errorf("Certificate(1): err=%v, expected ErrNotStored", err)
 	}
@@ -230,8 +230,8 @@ func TestImportStoresOnlyVerifiedData(t *testing.T) {
 	_, err = certificate.GenesisCheckpoint(archive.Genesis).Advance(archive.ID, served)
 	requireNoError(t, errors.Join(err, l.AddCertificate(first.Certificate), l.AddCertificate(third.Certificate)))
 	forged := third.Header
-	forged.VoterSetHash = first.Voters.Hash()
-	if err := l.AddCertificate(certificatetest.Certify(archive, first.Voters, forged)); !errors.Is(err, certificate.ErrInvalid) {
+	forged.VoterSetHash = first.Checkpoint().HashVoters()
+	if err := l.AddCertificate(certificatetest.Certify(archive, first.Checkpoint().VoterKeys, forged)); !errors.Is(err, certificate.ErrInvalid) {
 		t.Errorf("certificate of former voters: err=%v, expected ErrInvalid", err)
 	}
 	if stored, err := l.Certificate(3); err != nil || stored.Header != third.Header {

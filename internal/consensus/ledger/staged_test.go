@@ -247,7 +247,7 @@ func advanceAt(t *testing.T, l *ledgertest.Ledger, now time.Time) {
 	proposal, err := l.BuildProposal(nil, now)
 	vote := certificate.Vote{Type: certificate.Commit, Epoch: proposal.Header.Epoch, HeaderHash: proposal.Header.Hash()}
 	requireNoError(t, err)
-	requireNoError(t, l.Commit(certificate.Certificate{Header: proposal.Header, Commits: certificatetest.SignQuorum(archive, l.Current().Voters, vote)}, nil))
+	requireNoError(t, l.Commit(certificate.Certificate{Header: proposal.Header, Commits: certificatetest.SignQuorum(archive, l.Current().Checkpoint().VoterKeys, vote)}, nil))
 }
 
 func TestStageEndsAfterItsLifetimeOrARevocation(t *testing.T) {

@@ -73,7 +73,7 @@ func NewAnchor(genesis membership.Genesis) Anchor {
 // Encode returns the JSON form of a.
 func (a Anchor) Encode() []byte {
 	header := a.Checkpoint.Header
-	checkpoint := certificate.Transition{Certificate: certificate.Certificate{Header: header, Commits: a.Commits}, NextVoters: a.Checkpoint.Voters}
+	checkpoint := certificate.NewTransition(certificate.Certificate{Header: header, Commits: a.Commits}, a.Checkpoint.VoterKeys)
 	return textfile.EncodeJSON(anchorDocument{
 		Format: anchorFormat, ArchiveID: a.ArchiveID, Epoch: header.Epoch, HeaderHash: header.Hash(),
 		Peers: a.PeerAddresses, Checkpoint: signing.Encode(checkpoint), LostHeaderHash: a.LostHeaderHash,
@@ -102,11 +102,10 @@ func LoadAnchor(path string, archiveID signing.Hash) (Anchor, error) {
 	if err != nil {
 		return Anchor{}, fmt.Errorf("load anchor %s: %w", path, err)
 	}
-	header := stored.Certificate.Header
-	if header.Epoch != document.Epoch || header.Hash() != document.HeaderHash || header.NextVoterSetHash != stored.NextVoters.Hash() {
+	header, checkpoint := stored.Certificate.Header, certificate.GetCheckpoint(stored)
+	if header.Epoch != document.Epoch || header.Hash() != document.HeaderHash || header.NextVoterSetHash != checkpoint.HashVoters() {
 		return Anchor{}, fmt.Errorf("load anchor %s: the checkpoint does not match epoch=%d and header_hash=%s", path, document.Epoch, document.HeaderHash)
 	}
-	checkpoint := certificate.Checkpoint{Header: header, Voters: stored.NextVoters}
 	return Anchor{
 		ArchiveID: archiveID, Checkpoint: checkpoint, Commits: stored.Certificate.Commits, PeerAddresses: document.Peers,
 		LostHeaderHash: document.LostHeaderHash, Voting: document.Voting, MinVotingEpoch: document.MinVotingEpoch, StoppedAt: document.StoppedAt,

@@ -18,7 +18,7 @@ var archive = membershiptest.New(4, 4)
 func buildFile() File {
 	header := certificate.GenesisHeader(archive.Genesis)
 	header.Epoch = 7
-	latest := certificatetest.Certify(archive, archive.Genesis.Members.VoterSet(), header)
+	latest := certificatetest.Certify(archive, certificate.GenesisCheckpoint(archive.Genesis).VoterKeys, header)
 	return File{Genesis: archive.Genesis, Chain: certificate.Chain{Latest: latest}, ServerURLs: []string{"https://mirror.example/a/"}}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -20,7 +21,7 @@ func resendAnchorCertificate(ctx context.Context, config Config) {
 	header := saved.Checkpoint.Header
 	message := signing.Encode(epoch.Message{Kind: epoch.KindDecision, Epoch: header.Epoch, Header: &header, Quorum: &saved.Commits})
 	isBehind := func() bool {
-		return len(saved.Commits.Signatures) > 0 && config.Ledger.Current().Header.Epoch < header.Epoch
+		return certificate.CountSigners(saved.Commits) > 0 && config.Ledger.Current().Header.Epoch < header.Epoch
 	}
 	for delay := config.Policy.RoundTimeout; wakeup.Sleep(ctx, delay) == nil && isBehind(); delay = min(2*delay, config.Policy.EpochInterval/4) {
 		for peer := range saved.PeerAddresses {

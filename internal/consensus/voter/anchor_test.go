@@ -52,7 +52,7 @@ func TestProposerThatLostItsLedgerDeliversItsAnchoredCertificate(t *testing.T) {
 			t.Fatal("the other voter has the certificate")
 		}
 		c.servers[proposer] = c.newServer()
-		checkpoint := certificate.Checkpoint{Header: anchored.Header, Voters: c.getMembers().VoterSet()}
+		checkpoint := certificate.Checkpoint{Header: anchored.Header, VoterKeys: membership.GetVoterKeys(c.getMembers())}
 		if err := c.servers[proposer].anchor.SaveCheckpoint(checkpoint, anchored.Commits, map[signing.PublicKey]string{c.getKey(1 - proposer): ""}); err != nil {
 			t.Fatal(err)
 		}
@@ -177,8 +177,8 @@ func TestReturningVotersLockUndoesARecoveredSave(t *testing.T) {
 		lockChange := func(round uint64, serverIndexes ...int) certificate.Header {
 			certified, set := source.Certify(source.Sign(changesettest.Add(fmt.Sprint("round-", round), nil)))
 			header, voters := certified.Header, source.Current().Voters
-			entry := certificatetest.SignQuorum(c.archive, voters, certificate.Vote{Type: certificate.Timeout, Epoch: header.Epoch, Round: round - 1})
-			prepares := certificatetest.SignQuorum(c.archive, voters, certificate.Vote{Type: certificate.Prepare, Epoch: header.Epoch, Round: round, HeaderHash: header.Hash()})
+			entry := certificatetest.SignQuorum(c.archive, membership.VoterKeys{Voters: voters}, certificate.Vote{Type: certificate.Timeout, Epoch: header.Epoch, Round: round - 1})
+			prepares := certificatetest.SignQuorum(c.archive, membership.VoterKeys{Voters: voters}, certificate.Vote{Type: certificate.Prepare, Epoch: header.Epoch, Round: round, HeaderHash: header.Hash()})
 			for _, serverIndex := range serverIndexes {
 				state := epoch.State{Epoch: header.Epoch, Entry: &entry, Lock: &epoch.Lock{Header: header, Prepares: prepares}, ChangeSet: signing.Encode(set)}
 				if err := c.servers[serverIndex].store.save(state); err != nil {

@@ -5,12 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// claimVotes claims the operator's vote whenever this server should hold it.
+// claimVotes claims the operator's vote whenever this server should hold it, or holds it without the aggregation key that it needs.
 func (s *Service) claimVotes(ctx context.Context) {
 	var vacantSince time.Time
 	for {
@@ -26,8 +27,8 @@ func (s *Service) claimVotes(ctx context.Context) {
 			vacantSince = time.Now()
 		}
 		// A server that has lost its anchor could be the only voter of the next epoch, and never finish Restart.
-		if isCandidate && !s.config.Anchor.Get().Voting.IsIncomplete && s.isClaimDue(state.Members, operator, vacantSince) {
-			s.submitClaim(ctx, operator.Name, state.Header.Epoch)
+		if isCandidate && !s.config.Anchor.Get().Voting.IsIncomplete && (operator.Voter == s.key || s.isClaimDue(state.Members, operator, vacantSince)) {
+			s.submitClaim(ctx, operator.Name, state)
 		}
 		select {
 		case <-ctx.Done():
@@ -38,7 +39,7 @@ func (s *Service) claimVotes(ctx context.Context) {
 	}
 }
 
-// findCandidacy returns the operator whose vote key may claim and does not hold.
+// findCandidacy returns the operator whose vote key may claim, and does not hold or holds without the aggregation key that it needs.
 func findCandidacy(members *membership.Membership, key signing.PublicKey) (membership.Operator, bool) {
 	serverIndex, ok := members.FindServer(key)
 	if !ok {
@@ -46,7 +47,8 @@ func findCandidacy(members *membership.Membership, key signing.PublicKey) (membe
 	}
 	operatorIndex := members.Servers[serverIndex].OperatorIndex
 	operator := members.Operators[operatorIndex]
-	return operator, operator.Voter != key && slices.Contains(operator.VoterCandidates, key) && members.IsVoteEligible(operatorIndex)
+	mayClaim := operator.Voter != key || membership.NeedsAggregationKey(members, key)
+	return operator, mayClaim && slices.Contains(operator.VoterCandidates, key) && members.IsVoteEligible(operatorIndex)
 }
 
 // isClaimDue staggers the candidates in the order of the standby list. vacantSince is zero
@@ -79,7 +81,7 @@ func (s *Service) precedesDrainingVoter(operator membership.Operator) bool {
 		s.config.IsPeerDraining != nil && s.config.IsPeerDraining(operator.Voter)
 }
 
-func (s *Service) submitClaim(ctx context.Context, operatorName string, caughtUpEpoch uint64) {
+func (s *Service) submitClaim(ctx context.Context, operatorName string, state *ledger.State) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if s.config.CheckInbound != nil {
@@ -89,10 +91,14 @@ func (s *Service) submitClaim(ctx context.Context, operatorName string, caughtUp
 		}
 	}
 	// The claim names the epoch that it was decided on, so it fails if the voter has changed since.
-	if s.config.Refresh(ctx) != nil || s.config.Ledger.Current().Header.Epoch > caughtUpEpoch+membership.VoteClaimEpochCount/2 {
+	if s.config.Refresh(ctx) != nil || s.config.Ledger.Current().Header.Epoch > state.Header.Epoch+membership.VoteClaimEpochCount/2 {
 		return
 	}
-	claim := membership.NewVoteClaim(s.config.ArchiveID, s.config.Key, operatorName, caughtUpEpoch)
+	newClaim := membership.NewVoteClaim
+	if membership.NeedsAggregationKey(state.Members, s.key) {
+		newClaim = membership.NewRegisteringClaim
+	}
+	claim := newClaim(s.config.ArchiveID, s.config.Key, operatorName, state.Header.Epoch)
 	if claimedEpoch, err := s.Submit(ctx, changeset.Change{Membership: &claim}); err != nil {
 		s.config.Logger.Warn("could not claim the operator's vote", "operator", operatorName, "error", err)
 	} else {

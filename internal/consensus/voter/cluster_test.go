@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
 )
 
@@ -31,7 +32,9 @@ type cluster struct {
 	mesh      *transporttest.Mesh
 	servers   []*server
 	configure func(serverIndex int, config *Config)
-	fileCount int
+	// wrapNetwork, if set, applies to every service of a server.
+	wrapNetwork func(transport.Network, signing.PublicKey) transport.Network
+	fileCount   int
 }
 
 type server struct {
@@ -51,8 +54,12 @@ func startCluster(t *testing.T, operatorCount, serverCount int, configure func(i
 }
 
 func startArchiveCluster(t *testing.T, archive membershiptest.Archive, configure func(int, *Config)) *cluster {
-	serverCount := len(archive.ServerKeys)
-	c := &cluster{t: t, archive: archive, mesh: transporttest.NewMesh(), configure: configure}
+	return startServers(&cluster{t: t, archive: archive, configure: configure})
+}
+
+func startServers(c *cluster) *cluster {
+	serverCount := len(c.archive.ServerKeys)
+	c.mesh = transporttest.NewMesh()
 	c.mesh.SetDelay(messageDelay)
 	for range serverCount {
 		c.servers = append(c.servers, c.newServer())
@@ -84,7 +91,10 @@ func (c *cluster) getKey(serverIndex int) signing.PublicKey {
 
 func (c *cluster) start(serverIndex int) {
 	s, key := c.servers[serverIndex], c.getKey(serverIndex)
-	network := c.mesh.Join(key)
+	var network transport.Network = c.mesh.Join(key)
+	if c.wrapNetwork != nil {
+		network = c.wrapNetwork(network, key)
+	}
 	follower, err := catchup.New(catchup.Config{Self: key, Ledger: s.ledger, Network: network})
 	if err != nil {
 		c.t.Fatal(err)

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -65,8 +66,10 @@ func (p *refusalPolicy) checkChange(members *membership.Membership, change chang
 	defer p.mutex.Unlock()
 	if change.Membership != nil && change.Membership.Change.Kind == membership.ClaimVote {
 		// An operator's allowance of server keys bounds how often it can be without a voter.
-		name := change.Membership.Change.Operator
-		if index, found := members.FindOperator(name); found && members.Operators[index].HasVoter() && p.getVoteMoves(index).Tokens() < 1 {
+		name, claimants := change.Membership.Change.Operator, change.Membership.Change.Keys
+		index, found := members.FindOperator(name)
+		isMove := found && members.Operators[index].HasVoter() && !slices.Contains(claimants, members.Operators[index].Voter)
+		if isMove && p.getVoteMoves(index).Tokens() < 1 {
 			return newRefusal("operator %q has moved its vote too often: the limit is %d moves, and then one in %v", name, voteMoveBurstCount, voteMoveDelayCount*p.takeoverDelay)
 		}
 	}

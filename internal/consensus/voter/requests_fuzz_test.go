@@ -5,7 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
-	"slices"
+	"reflect"
 	"testing"
 	"time"
 
@@ -42,7 +42,7 @@ func FuzzRequestsCertifyOnlyTheSignedChange(f *testing.F) {
 			ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 			defer cancel()
 			_, err := voter.Submit(ctx, signed)
-			if state := voter.ledger.Current(); err != nil || state.Header.FileCount != 1 || !slices.Equal(state.Members.Servers, c.archive.Genesis.Members.Servers) {
+			if state := voter.ledger.Current(); err != nil || state.Header.FileCount != 1 || !reflect.DeepEqual(state.Members.Servers, c.archive.Genesis.Members.Servers) {
 				t.Errorf("Submit = %v with header=%+v, expected one file and the first servers", err, state.Header)
 			}
 		})

@@ -245,7 +245,7 @@ func New(config Config) (*Service, error) {
 	s.recordLock(loaded)
 	s.machine = epoch.New(epoch.Config{
 		Key: s.key, Incarnation: config.Incarnation, Application: s.application, RequiredEpoch: config.Anchor.RequiredEpoch(), Anchor: config.Anchor.Get().Voting,
-		Signatures:   epoch.Ed25519Signatures{ArchiveID: config.ArchiveID, Key: config.Key},
+		Signatures:   epoch.NewSignatures(config.ArchiveID, config.Key),
 		RoundTimeout: config.Policy.RoundTimeout, EpochInterval: config.Policy.EpochInterval,
 		IsDisconnected: func(voter signing.PublicKey) bool { return !config.Network.IsReachable(voter) },
 		IsReplicating:  s.replicator.isEnabled, IsStarting: func() bool { return s.starting != nil },
@@ -352,7 +352,7 @@ func (s *Service) followLedger() {
 		s.pool.removeIf(func(entry *poolEntry) bool { return entry.isLocal && s.isRejected(entry) })
 		s.perform(s.machine.Advance(s.getElapsed(), epoch.Parent{
 			Epoch: current.Header.Epoch, Voters: current.Voters, Witnesses: current.Members.Witnesses, Age: age,
-			MaxBuildTime: time.Duration(current.Header.StagedCount) * maxStagedEntryTime,
+			AggregationKeys: current.Checkpoint().AggregationKeys, MaxBuildTime: time.Duration(current.Header.StagedCount) * maxStagedEntryTime,
 		}))
 		if s.pool.hasLocalEntry() {
 			s.wake()

@@ -28,21 +28,41 @@ type wideArea struct {
 	regions    map[signing.PublicKey]int
 	openTimes  map[[2]signing.PublicKey]time.Time
 	pausedKeys []signing.PublicKey
+	// uplinks has the servers whose rate is limited, and sentBytes counts by method. hasOpenLinks omits every handshake.
+	uplinks      map[signing.PublicKey]*uplink
+	sentBytes    map[string]int
+	hasOpenLinks bool
 }
 
+// uplink sends one message at a time.
+type uplink struct {
+	linkMbit int
+	idleAt   time.Time
+}
+
+// messageOverheadBytes covers a frame, a TLS record, and the headers of one packet.
+const messageOverheadBytes = 100
+
 // transmit waits until a message has arrived.
-func (w *wideArea) transmit(ctx context.Context, from, to signing.PublicKey) error {
+func (w *wideArea) transmit(ctx context.Context, from, to signing.PublicKey, method string, message []byte) error {
 	if from == to {
 		return nil
 	}
 	w.mutex.Lock()
 	roundTrip := testnet.GetRoundTrip(w.regions[from], w.regions[to])
 	openTime, isOpened := w.openTimes[[2]signing.PublicKey{from, to}]
-	if !isOpened {
+	if !isOpened && !w.hasOpenLinks {
 		openTime = time.Now().Add(handshakeRoundTripCount * roundTrip)
 		w.openTimes[[2]signing.PublicKey{from, to}], w.openTimes[[2]signing.PublicKey{to, from}] = openTime, openTime
 	}
 	delay := max(0, time.Until(openTime)) + roundTrip/2
+	if !slices.Contains(w.pausedKeys, from) {
+		w.sentBytes[method] += len(message)
+	}
+	if link := w.uplinks[from]; link != nil {
+		busyFor := max(0, time.Until(link.idleAt)) + time.Duration(8*(len(message)+messageOverheadBytes))*time.Microsecond/time.Duration(link.linkMbit)
+		link.idleAt, delay = time.Now().Add(busyFor), delay+busyFor
+	}
 	if slices.Contains(w.pausedKeys, from) || slices.Contains(w.pausedKeys, to) {
 		delay = time.Hour
 	}
@@ -58,42 +78,50 @@ type wideAreaNetwork struct {
 
 func (n wideAreaNetwork) Send(to signing.PublicKey, method string, message []byte) {
 	go func() {
-		if n.transmit(n.ctx, n.self, to) == nil {
+		if n.transmit(n.ctx, n.self, to, method, message) == nil {
 			n.Network.Send(to, method, message)
 		}
 	}()
 }
 
 func (n wideAreaNetwork) Call(ctx context.Context, to signing.PublicKey, method string, request []byte) ([]byte, error) {
-	if err := n.transmit(ctx, n.self, to); err != nil {
+	if err := n.transmit(ctx, n.self, to, method, request); err != nil {
 		return nil, err
 	}
 	response, err := n.Network.Call(ctx, to, method, request)
-	if err := n.transmit(ctx, to, n.self); err != nil {
+	if err := n.transmit(ctx, to, n.self, method, response); err != nil {
 		return nil, err
 	}
 	return response, err
 }
 
+// startWideAreaCluster starts a cluster whose founding members customize has edited.
+func startWideAreaCluster(t *testing.T, operatorCount, serverCount int, w *wideArea, customize func(*membership.Founding)) *cluster {
+	operatorRegions := []int{0, 1, 2, 0, 1, 0, 3, 1, 0, 2, 1, 0, 2, 1, 0}
+	w.ctx, w.regions, w.openTimes, w.sentBytes = t.Context(), map[signing.PublicKey]int{}, map[[2]signing.PublicKey]time.Time{}, map[string]int{}
+	archive := membershiptest.NewCustom(operatorCount, serverCount, membership.DefaultPolicy(), func(founding *membership.Founding) {
+		founding.Regions = testnet.RegionNames[:]
+		for operatorIndex, operator := range founding.Operators {
+			region := operatorRegions[operatorIndex%len(operatorRegions)]
+			for index, server := range operator.Servers {
+				operator.Servers[index].Region, w.regions[server.Key] = testnet.RegionNames[region], region
+			}
+		}
+		customize(founding)
+	})
+	c := startServers(&cluster{t: t, archive: archive, wrapNetwork: func(network transport.Network, key signing.PublicKey) transport.Network {
+		return wideAreaNetwork{network, w, key}
+	}})
+	c.mesh.SetDelay(0)
+	return c
+}
+
 // runWideAreaCluster runs a cluster whose voters have opened their links to each other.
 func runWideAreaCluster(t *testing.T, operatorCount, serverCount int, run func(*cluster, *wideArea)) {
-	operatorRegions := []int{0, 1, 2, 0, 1, 0, 3, 1, 0, 2, 1, 0, 2, 1, 0}
 	synctest.Test(t, func(t *testing.T) {
-		w := &wideArea{ctx: t.Context(), regions: map[signing.PublicKey]int{}, openTimes: map[[2]signing.PublicKey]time.Time{}}
-		archive := membershiptest.NewCustom(operatorCount, serverCount, membership.DefaultPolicy(), func(founding *membership.Founding) {
-			founding.Regions = testnet.RegionNames[:]
-			for operatorIndex, operator := range founding.Operators {
-				region := operatorRegions[operatorIndex%len(operatorRegions)]
-				for index, server := range operator.Servers {
-					operator.Servers[index].Region, w.regions[server.Key] = testnet.RegionNames[region], region
-				}
-			}
-		})
-		c := startArchiveCluster(t, archive, func(_ int, config *Config) {
-			config.Network = wideAreaNetwork{config.Network, w, config.Key.Public()}
-		})
+		w := &wideArea{}
+		c := startWideAreaCluster(t, operatorCount, serverCount, w, func(*membership.Founding) {})
 		defer c.close()
-		c.mesh.SetDelay(0)
 		for range operatorCount {
 			c.saveFile(0, time.Minute)
 		}

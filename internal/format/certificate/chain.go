@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -25,6 +26,18 @@ type Transition struct {
 	NextVoters  membership.VoterSet `cbor:"2,keyasint"`
 	// Recovery is present only in the first epoch of a generation, whose certificate has no commits.
 	Recovery *Recovery `cbor:"3,keyasint,omitempty"`
+	// NextAggregationKeys are those of NextVoters.
+	NextAggregationKeys []aggregate.PublicKey `cbor:"4,keyasint,omitempty"`
+}
+
+// NewTransition returns certified with the keys of its next voters.
+func NewTransition(certified Certificate, next membership.VoterKeys) Transition {
+	return Transition{Certificate: certified, NextVoters: next.Voters, NextAggregationKeys: next.AggregationKeys}
+}
+
+// GetCheckpoint returns the header and the next voters of transition. It verifies nothing.
+func GetCheckpoint(transition Transition) Checkpoint {
+	return Checkpoint{transition.Certificate.Header, membership.VoterKeys{Voters: transition.NextVoters, AggregationKeys: transition.NextAggregationKeys}}
 }
 
 // Chain proves Latest to a verifier that holds an earlier checkpoint. Transitions lists, in
@@ -39,12 +52,12 @@ type Chain struct {
 // Checkpoint is a verified header and the voters of the epoch after it.
 type Checkpoint struct {
 	Header Header
-	Voters membership.VoterSet
+	membership.VoterKeys
 }
 
 // GenesisCheckpoint returns the checkpoint of epoch 0.
 func GenesisCheckpoint(genesis membership.Genesis) Checkpoint {
-	return Checkpoint{Header: GenesisHeader(genesis), Voters: genesis.Members.VoterSet()}
+	return Checkpoint{Header: GenesisHeader(genesis), VoterKeys: membership.GetVoterKeys(genesis.Members)}
 }
 
 // VerifiedChain holds only what was verified from a base checkpoint.
@@ -111,7 +124,7 @@ func VerifyCertificates(archiveID signing.Hash, base Checkpoint, chain Chain) (V
 	}
 	if latest.Epoch > verified.Checkpoint.Header.Epoch {
 		if !latest.ChangesVoters() {
-			last = Transition{NextVoters: verified.Checkpoint.Voters}
+			last = NewTransition(chain.Latest, verified.Checkpoint.VoterKeys)
 		}
 		last.Certificate = chain.Latest
 		if err := verified.appendTransition(archiveID, last); err != nil {
@@ -135,20 +148,20 @@ func (v *VerifiedChain) appendTransition(archiveID signing.Hash, next Transition
 	if header.ChangesVoters() {
 		v.Chain.Transitions = append(v.Chain.Transitions, next)
 	}
-	v.Chain.Latest, v.Checkpoint = next.Certificate, Checkpoint{Header: header, Voters: next.NextVoters}
+	v.Chain.Latest, v.Checkpoint = next.Certificate, GetCheckpoint(next)
 	return nil
 }
 
 // verifyCertificate checks that the voters of known have committed next, a later epoch of the same generation.
 func verifyCertificate(archiveID signing.Hash, known Checkpoint, next Transition) error {
 	header := next.Certificate.Header
-	if header.NextVoterSetHash != next.NextVoters.Hash() {
+	if header.NextVoterSetHash != GetCheckpoint(next).HashVoters() {
 		return fmt.Errorf("%w: epoch=%d names nextVoterSetHash=%s, which the chain does not supply", ErrInvalid, header.Epoch, header.NextVoterSetHash)
 	}
 	if err := CheckSuccession(known.Header, header); err != nil {
 		return err
 	}
-	return next.Certificate.Verify(archiveID, known.Voters)
+	return next.Certificate.Verify(archiveID, known.VoterKeys)
 }
 
 // CheckSuccession compares the fields in which later, a later epoch, must agree with its ancestor known if no recovery lies between them.

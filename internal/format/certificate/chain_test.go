@@ -21,11 +21,12 @@ var (
 // buildChain returns a chain to epoch 9 in which epoch 5 replaces the first voter.
 func buildChain() certificate.Chain {
 	newVoters := append(membership.VoterSet{archive.ServerKeys[1].Public()}, genesis.Voters[1:]...)
-	transition := certificate.Header{Epoch: 5, VoterSetHash: genesis.Voters.Hash(), NextVoterSetHash: newVoters.Hash()}
-	latest := certificate.Header{Epoch: 9, ManifestRoot: signing.Hash{9}, VoterSetHash: newVoters.Hash(), NextVoterSetHash: newVoters.Hash()}
+	newKeys := membership.VoterKeys{Voters: newVoters}
+	transition := certificate.Header{Epoch: 5, VoterSetHash: genesis.HashVoters(), NextVoterSetHash: newKeys.HashVoters()}
+	latest := certificate.Header{Epoch: 9, ManifestRoot: signing.Hash{9}, VoterSetHash: newKeys.HashVoters(), NextVoterSetHash: newKeys.HashVoters()}
 	return certificate.Chain{
-		Transitions: []certificate.Transition{{Certificate: certificatetest.Certify(archive, genesis.Voters, transition), NextVoters: newVoters}},
-		Latest:      certificatetest.Certify(archive, newVoters, latest),
+		Transitions: []certificate.Transition{{Certificate: certificatetest.Certify(archive, genesis.VoterKeys, transition), NextVoters: newVoters}},
+		Latest:      certificatetest.Certify(archive, newKeys, latest),
 	}
 }
 
@@ -56,7 +57,7 @@ func TestAdvanceRejectsAlteredChains(t *testing.T) {
 		"index out of range": func(c *certificate.Chain) { c.Latest.Commits.Signatures[2].VoterIndex = 4 },
 		"prepares as commits": func(c *certificate.Chain) {
 			vote := certificate.Vote{Type: certificate.Prepare, Epoch: 9, HeaderHash: c.Latest.Header.Hash()}
-			c.Latest.Commits = certificatetest.SignQuorum(archive, c.Transitions[0].NextVoters, vote)
+			c.Latest.Commits = certificatetest.SignQuorum(archive, certificate.GetCheckpoint(c.Transitions[0]).VoterKeys, vote)
 		},
 	} {
 		chain := buildChain()

@@ -41,7 +41,7 @@ type Position struct {
 	// Record started the own generation. Without it, every record of an earlier generation counts as superseded.
 	Record *Record
 	// GenesisVoters signed the certificates before the first transition.
-	GenesisVoters membership.VoterSet
+	GenesisVoters membership.VoterKeys
 	// FindHeaderHash returns the hash of the own header of an earlier epoch, if that is known.
 	FindHeaderHash func(epoch uint64) (signing.Hash, bool)
 	// IsVoter makes the holder wait for its operator before it abandons a history.
@@ -116,7 +116,7 @@ func (p Position) judgeRecords(archiveID signing.Hash, chain Chain) (decision De
 		isAccepted := header.Hash() == p.AcceptedHeaderHash
 		switch isAuthorized := isAccepted || AuthorizeRecovery(archiveID, first, p.Header, p.Members) == nil; {
 		case isAuthorized && record.Supersedes(p.Header.RecordHash) && header.Epoch > p.Header.Epoch:
-			verified, err := VerifyCertificates(archiveID, Checkpoint{Header: header, Voters: first.NextVoters}, chain)
+			verified, err := VerifyCertificates(archiveID, GetCheckpoint(first), chain)
 			if err != nil {
 				return Decision{}, err
 			}
@@ -141,10 +141,11 @@ func (p Position) judgeRecords(archiveID signing.Hash, chain Chain) (decision De
 // judgeCertificates returns Ignore if chain has no valid certificate of the own record that conflicts with the own
 // history. With isFork, the own voters have certified a chain that does not include the own header.
 func (p Position) judgeCertificates(archiveID signing.Hash, chain Chain, isFork bool) (decision Decision) {
-	voterSets := map[signing.Hash]membership.VoterSet{p.Voters.Hash(): p.Voters, p.GenesisVoters.Hash(): p.GenesisVoters}
+	voterSets := map[signing.Hash]membership.VoterKeys{p.HashVoters(): p.VoterKeys, p.GenesisVoters.HashVoters(): p.GenesisVoters}
 	var certificates []Certificate
 	for _, transition := range chain.Transitions {
-		voterSets[transition.NextVoters.Hash()] = transition.NextVoters
+		next := GetCheckpoint(transition).VoterKeys
+		voterSets[next.HashVoters()] = next
 		if transition.Recovery != nil {
 			certificates = append(certificates, transition.Recovery.Base)
 		} else {
@@ -153,15 +154,15 @@ func (p Position) judgeCertificates(archiveID signing.Hash, chain Chain, isFork 
 	}
 	signers := map[signing.PublicKey]bool{}
 	for _, other := range append(certificates, chain.Latest) {
-		voters := voterSets[other.Header.VoterSetHash]
+		keys := voterSets[other.Header.VoterSetHash]
 		// The proof of ancestry is for the latest header, and holds even if no path of certificates leads there.
 		isExcluded := isFork || (other.Header == chain.Latest.Header && errors.Is(CheckAncestry(p.Header, other.Header, chain.Ancestry), ErrConflict))
-		if other.Header.RecordHash != p.Header.RecordHash || !p.conflictsWith(other.Header, isExcluded) || other.Verify(archiveID, voters) != nil {
+		if other.Header.RecordHash != p.Header.RecordHash || !p.conflictsWith(other.Header, isExcluded) || other.Verify(archiveID, keys) != nil {
 			continue
 		}
-		for _, share := range other.Commits.Signatures {
-			if slices.Contains(p.Voters, voters[share.VoterIndex]) {
-				signers[voters[share.VoterIndex]] = true
+		for index, voter := range keys.Voters {
+			if HasSigner(other.Commits, uint32(index)) && slices.Contains(p.Voters, voter) {
+				signers[voter] = true
 			}
 		}
 		decision = Decision{Action: Report, Reason: fmt.Sprintf("epoch=%d of another history is signed by %d of the %d voters of epoch=%d",

@@ -54,13 +54,13 @@ func (h Header) ListRoots() [2]signing.Hash { return [...]signing.Hash{h.Manifes
 // Time returns UnixMilli as a time.
 func (h Header) Time() time.Time { return time.UnixMilli(h.UnixMilli) }
 
-// ChangesVoters reports whether the next epoch has other voters than this one, or h starts a generation.
+// ChangesVoters reports whether the next epoch has other voters or aggregation keys than this one, or h starts a generation.
 // A chain lists every such epoch as a [Transition].
 func (h Header) ChangesVoters() bool { return h.VoterSetHash != h.NextVoterSetHash }
 
 // GenesisHeader returns the header of epoch 0, which needs no signatures.
 func GenesisHeader(genesis membership.Genesis) Header {
-	voterSetHash := genesis.Members.VoterSet().Hash()
+	voterSetHash := membership.GetVoterKeys(genesis.Members).HashVoters()
 	header := Header{
 		ParentHash: genesis.ArchiveID(), MembershipRoot: genesis.Members.Root(),
 		VoterSetHash: voterSetHash, NextVoterSetHash: voterSetHash,

@@ -64,7 +64,7 @@ func DraftRecovery(record Record, base Certificate, baseMembers *membership.Memb
 		return Transition{}, nil, err
 	}
 	header.ParentHash, header.RecordHash, header.ChangeSetHash = record.BaseHash, record.Hash(), signing.Hash{}
-	header.MembershipRoot, header.VoterSetHash, header.NextVoterSetHash = members.Root(), signing.Hash{}, members.VoterSet().Hash()
+	header.MembershipRoot, header.VoterSetHash, header.NextVoterSetHash = members.Root(), signing.Hash{}, membership.GetVoterKeys(members).HashVoters()
 	header = AddAncestry(header, base.Header, ancestorRoot, members)
 	recovery := &Recovery{Record: record, Base: base, BaseMembers: baseMembers}
 	if base.Header.ChangesVoters() {
@@ -73,7 +73,8 @@ func DraftRecovery(record Record, base Certificate, baseMembers *membership.Memb
 	if HasAncestry(base.Header) {
 		recovery.Authorities, recovery.BaseMembers = []membership.RecoveryAuthority{membership.NewRecoveryAuthority(baseMembers)}, nil
 	}
-	first := Transition{Certificate: Certificate{Header: header}, NextVoters: members.VoterSet(), Recovery: recovery}
+	first := NewTransition(Certificate{Header: header}, membership.GetVoterKeys(members))
+	first.Recovery = recovery
 	return first, members, checkRecoveryShape(first)
 }
 
@@ -146,8 +147,8 @@ func checkRecoveryShape(first Transition) error {
 		{record.Supersedes(base.RecordHash), "a record that supersedes that of its base"},
 		{header.ManifestRoot == base.ManifestRoot, "the manifest of its base"},
 		{header.AncestorCount == base.AncestorCount+1 && HasAncestry(header), "one more ancestor than its base, and an authority"},
-		{header.VoterSetHash == signing.Hash{} && !hasCommits(first.Certificate), "no signing voter set and no commits"},
-		{header.NextVoterSetHash == first.NextVoters.Hash(), "the next voters that its header names"},
+		{header.VoterSetHash == signing.Hash{} && !HasCommits(first.Certificate), "no signing voter set and no commits"},
+		{header.NextVoterSetHash == GetCheckpoint(first).HashVoters(), "the next voters that its header names"},
 		{len(signing.Encode(recovery)) <= MaxRecoveryBytes, fmt.Sprintf("at most %d bytes", MaxRecoveryBytes)},
 	} {
 		if !rule.isMet {
@@ -155,10 +156,6 @@ func checkRecoveryShape(first Transition) error {
 		}
 	}
 	return nil
-}
-
-func hasCommits(certificate Certificate) bool {
-	return certificate.Commits.Round != 0 || len(certificate.Commits.Signatures) > 0
 }
 
 // verifyRecovery checks that first continues from known, which has the next voters of its base.
@@ -170,13 +167,13 @@ func verifyRecovery(archiveID signing.Hash, known Checkpoint, first Transition) 
 	var err error
 	switch isProvenByChain := base.Header.Epoch == 0 || base.Header.ChangesVoters(); {
 	case !isProvenByChain && base.Header.Epoch > known.Header.Epoch:
-		err = verifyCertificate(archiveID, known, Transition{Certificate: base, NextVoters: known.Voters})
+		err = verifyCertificate(archiveID, known, NewTransition(base, known.VoterKeys))
 	case base.Header != known.Header:
 		err = fmt.Errorf("%w: the recovery in epoch=%d continues from epoch=%d, and not from the known epoch=%d",
 			ErrInvalid, first.Certificate.Header.Epoch, base.Header.Epoch, known.Header.Epoch)
 	case !isProvenByChain:
-		err = base.Verify(archiveID, known.Voters) // Other verifiers need these commits, so none is stored unverified.
-	case hasCommits(base):
+		err = base.Verify(archiveID, known.VoterKeys) // Other verifiers need these commits, so none is stored unverified.
+	case HasCommits(base):
 		err = fmt.Errorf("%w: the base epoch=%d of a recovery is a transition, and must have no commits", ErrInvalid, base.Header.Epoch)
 	}
 	if err != nil {

@@ -1,9 +1,12 @@
 package certificate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -49,41 +52,52 @@ type VoteSignature struct {
 	Signature   signing.Signature
 }
 
-// Quorum holds equal votes of one round, in ascending order of VoterIndex.
+// Quorum holds equal votes of one round. Each voter is either in Signatures, which ascend by VoterIndex, or in Aggregate.
 type Quorum struct {
 	Round      uint64          `cbor:"1,keyasint"`
 	Signatures []VoteSignature `cbor:"2,keyasint"`
+	// Aggregate signs the vote with a zero incarnation.
+	Aggregate *aggregate.Signature `cbor:"3,keyasint,omitempty"`
+}
+
+// CountSigners returns the number of voters that quorum names.
+func CountSigners(quorum Quorum) int { return len(quorum.Signatures) + quorum.Aggregate.CountSigners() }
+
+// HasSigner reports whether quorum, which has passed [Quorum.CheckSigners], names voterIndex.
+func HasSigner(quorum Quorum, voterIndex uint32) bool {
+	_, isSeparate := slices.BinarySearchFunc(quorum.Signatures, voterIndex, func(share VoteSignature, index uint32) int { return cmp.Compare(share.VoterIndex, index) })
+	return isSeparate || quorum.Aggregate.HasSigner(voterIndex)
 }
 
 // Verify checks that a quorum of voters signed the vote (voteType, epoch, q.Round, headerHash).
-func (q Quorum) Verify(archiveID signing.Hash, voters membership.VoterSet, voteType VoteType, epoch uint64, headerHash signing.Hash) error {
-	if err := q.CheckSigners(len(voters), voters.QuorumSize()); err != nil {
+func (q Quorum) Verify(archiveID signing.Hash, keys membership.VoterKeys, voteType VoteType, epoch uint64, headerHash signing.Hash) error {
+	if err := q.CheckSigners(len(keys.Voters), keys.Voters.QuorumSize()); err != nil {
 		return fmt.Errorf("%s votes of epoch=%d: %w", voteType, epoch, err)
 	}
-	return q.VerifySignatures(archiveID, voters, voteType, epoch, headerHash)
+	return q.VerifySignatures(archiveID, keys, voteType, epoch, headerHash)
 }
 
 // CheckSigners checks that q names at least minimumCount distinct voters out of voterCount.
 func (q Quorum) CheckSigners(voterCount, minimumCount int) error {
-	if len(q.Signatures) < minimumCount {
-		return fmt.Errorf("%w: signatureCount=%d, expected at least %d of %d voters", ErrInvalid, len(q.Signatures), minimumCount, voterCount)
-	}
+	indexes := make([]uint32, len(q.Signatures))
 	for position, share := range q.Signatures {
-		if uint64(share.VoterIndex) >= uint64(voterCount) || position > 0 && share.VoterIndex <= q.Signatures[position-1].VoterIndex {
-			return fmt.Errorf("%w: voterIndex=%d must be ascending and less than voterCount=%d", ErrInvalid, share.VoterIndex, voterCount)
-		}
+		indexes[position] = share.VoterIndex
+	}
+	if err := q.Aggregate.CheckSigners(indexes, voterCount, minimumCount); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return nil
 }
 
-// VerifySignatures checks every signature of q, which has passed [Quorum.CheckSigners] for voters.
-func (q Quorum) VerifySignatures(archiveID signing.Hash, voters membership.VoterSet, voteType VoteType, epoch uint64, headerHash signing.Hash) error {
+// VerifySignatures checks every signature of q, which has passed [Quorum.CheckSigners] for the voters of keys.
+func (q Quorum) VerifySignatures(archiveID signing.Hash, keys membership.VoterKeys, voteType VoteType, epoch uint64, headerHash signing.Hash) error {
 	var batch signing.Batch
 	for _, share := range q.Signatures {
 		vote := Vote{Type: voteType, Incarnation: share.Incarnation, Epoch: epoch, Round: q.Round, HeaderHash: headerHash}
-		signing.Assemble(voters[share.VoterIndex], vote, share.Signature).AddTo(&batch, archiveID)
+		signing.Assemble(keys.Voters[share.VoterIndex], vote, share.Signature).AddTo(&batch, archiveID)
 	}
-	if err := batch.Verify(); err != nil {
+	aggregated := Vote{Type: voteType, Epoch: epoch, Round: q.Round, HeaderHash: headerHash}
+	if err := cmp.Or(batch.Verify(), q.Aggregate.Verify(archiveID, keys.AggregationKeys, aggregated)); err != nil {
 		return fmt.Errorf("%w: epoch=%d round=%d: %w", ErrInvalid, epoch, q.Round, err)
 	}
 	return nil
@@ -96,10 +110,15 @@ type Certificate struct {
 	Commits Quorum `cbor:"2,keyasint"`
 }
 
-// Verify checks c against voters, which the caller trusts.
-func (c Certificate) Verify(archiveID signing.Hash, voters membership.VoterSet) error {
-	if c.Header.VoterSetHash != voters.Hash() {
-		return fmt.Errorf("%w: epoch=%d names voterSetHash=%s, expected %s", ErrInvalid, c.Header.Epoch, c.Header.VoterSetHash, voters.Hash())
+// HasCommits reports whether the quorum of certificate has any content, valid or not.
+func HasCommits(certificate Certificate) bool {
+	return certificate.Commits.Round != 0 || len(certificate.Commits.Signatures) > 0 || certificate.Commits.Aggregate != nil
+}
+
+// Verify checks c against keys, which the caller trusts.
+func (c Certificate) Verify(archiveID signing.Hash, keys membership.VoterKeys) error {
+	if expected := keys.HashVoters(); c.Header.VoterSetHash != expected {
+		return fmt.Errorf("%w: epoch=%d names voterSetHash=%s, expected %s", ErrInvalid, c.Header.Epoch, c.Header.VoterSetHash, expected)
 	}
-	return c.Commits.Verify(archiveID, voters, Commit, c.Header.Epoch, c.Header.Hash())
+	return c.Commits.Verify(archiveID, keys, Commit, c.Header.Epoch, c.Header.Hash())
 }

@@ -331,7 +331,7 @@ func (s State) computeResult(sorted []candidate, written writeSet, members *memb
 	}
 	result.Header = certificate.Header{
 		Epoch: s.nextEpoch(), ParentHash: s.Header.Hash(), ManifestRoot: next.tree.Root, MembershipRoot: members.Root(),
-		VoterSetHash: s.Header.NextVoterSetHash, NextVoterSetHash: members.VoterSet().Hash(), ChangeSetHash: hashCandidates(sorted),
+		VoterSetHash: s.Header.NextVoterSetHash, NextVoterSetHash: membership.GetVoterKeys(members).HashVoters(), ChangeSetHash: hashCandidates(sorted),
 		UnixMilli: unixMilli, FileCount: next.summary.FileCount, ByteCount: next.summary.ByteCount, TableRoot: next.table.Root, StagedCount: next.stagedCount,
 	}
 	result.Header = certificate.AddAncestry(result.Header, s.Header, s.Ancestors.ComputeChildRoot(s.Header), members)

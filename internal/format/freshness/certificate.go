@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -59,15 +60,21 @@ type Share struct {
 	Signature  signing.Signature
 }
 
-// Certificate holds equal statements of the next voters of Header, in ascending order of VoterIndex.
+// Certificate holds equal statements of the next voters of Header. Each voter is either in Shares, which ascend by VoterIndex, or in Aggregate.
 type Certificate struct {
 	Header          certificate.Header `cbor:"1,keyasint"`
 	ExpiryUnixMilli int64              `cbor:"2,keyasint,omitempty"`
 	NonceRoot       signing.Hash       `cbor:"3,keyasint,omitzero"`
 	Shares          []Share            `cbor:"4,keyasint"`
 	// NoncePath leads from the receiver's nonce to NonceRoot. It is not signed.
-	NoncePath NoncePath `cbor:"5,keyasint,omitempty"`
-	IsInstant bool      `cbor:"6,keyasint,omitempty"`
+	NoncePath NoncePath            `cbor:"5,keyasint,omitempty"`
+	IsInstant bool                 `cbor:"6,keyasint,omitempty"`
+	Aggregate *aggregate.Signature `cbor:"7,keyasint,omitempty"`
+}
+
+// CountSigners returns the number of voters that certified names.
+func CountSigners(certified Certificate) int {
+	return len(certified.Shares) + certified.Aggregate.CountSigners()
 }
 
 // HasSoleSigner reports whether voterCount voters tolerate no faulty one, so that one statement is a certificate.
@@ -100,19 +107,27 @@ func (c Certificate) GetStatement() Statement {
 	return Statement{HeaderHash: c.Header.Hash(), ExpiryUnixMilli: c.ExpiryUnixMilli, NonceRoot: c.NonceRoot, IsInstant: c.IsInstant}
 }
 
-// Verify checks the signatures against voters, which the caller trusts. It does not check whether c
+// Verify checks the signatures against keys, which the caller trusts. It does not check whether c
 // has ended: see [Certificate.CheckExpiry] and [Certificate.CheckNonce].
-func (c Certificate) Verify(archiveID signing.Hash, voters membership.VoterSet) error {
-	if c.Header.NextVoterSetHash != voters.Hash() {
+func (c Certificate) Verify(archiveID signing.Hash, keys membership.VoterKeys) error {
+	voters := keys.Voters
+	if c.Header.NextVoterSetHash != keys.HashVoters() {
 		return fmt.Errorf("freshness certificate of epoch=%d: %w", c.Header.Epoch, ErrOtherVoters)
 	}
 	if c.ExpiryUnixMilli != 0 && HasSoleSigner(len(voters)) {
 		return fmt.Errorf("%w: it has an expiry, but voterCount=%d requires a nonce", ErrInvalid, len(voters))
 	}
 	statement := c.GetStatement()
-	return verifyShares(archiveID, voters, CountRequiredShares(len(voters)), c.Shares, func(share Share) (uint32, signing.Signature, Statement) {
+	err := verifyShares(archiveID, voters, CountRequiredShares(len(voters)), c.Aggregate, c.Shares, func(share Share) (uint32, signing.Signature, Statement) {
 		return share.VoterIndex, share.Signature, statement
 	})
+	if err == nil {
+		err = c.Aggregate.Verify(archiveID, keys.AggregationKeys, statement)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return nil
 }
 
 // CheckExpiry returns how long after now the certificate stays valid. The error wraps [ErrClock] if
@@ -143,25 +158,22 @@ func (c Certificate) CheckInstant(nonce signing.Hash) error {
 	return nil
 }
 
-// verifyShares checks that at least requiredCount distinct voters have each signed the message that unpack returns.
-func verifyShares[S any, M signing.Message](archiveID signing.Hash, voters membership.VoterSet, requiredCount int,
+// verifyShares checks that shares and combined name at least requiredCount distinct voters, and that each
+// share signs the message that unpack returns. The caller verifies combined.
+func verifyShares[S any, M signing.Message](archiveID signing.Hash, voters membership.VoterSet, requiredCount int, combined *aggregate.Signature,
 	shares []S, unpack func(S) (voterIndex uint32, signature signing.Signature, message M),
 ) error {
-	if len(shares) < requiredCount {
-		return fmt.Errorf("%w: signatureCount=%d, expected at least %d of %d voters", ErrInvalid, len(shares), requiredCount, len(voters))
+	indexes := make([]uint32, len(shares))
+	for position, share := range shares {
+		indexes[position], _, _ = unpack(share)
+	}
+	if err := combined.CheckSigners(indexes, len(voters), requiredCount); err != nil {
+		return err
 	}
 	var batch signing.Batch
-	minIndex := uint64(0)
 	for _, share := range shares {
 		voterIndex, signature, message := unpack(share)
-		if uint64(voterIndex) < minIndex || uint64(voterIndex) >= uint64(len(voters)) {
-			return fmt.Errorf("%w: voterIndex=%d must be ascending and less than voterCount=%d", ErrInvalid, voterIndex, len(voters))
-		}
-		minIndex = uint64(voterIndex) + 1
 		signing.Assemble(voters[voterIndex], message, signature).AddTo(&batch, archiveID)
 	}
-	if err := batch.Verify(); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	return nil
+	return batch.Verify()
 }

@@ -47,7 +47,7 @@ func TestRequiredSharesMeetEveryQuorumInACorrectVoter(t *testing.T) {
 }
 
 func TestAlteredCertificateIsRejected(t *testing.T) {
-	if err := freshnesstest.CertifyUntil(archive, checkpoint, expiry).Verify(archive.ID, checkpoint.Voters); err != nil {
+	if err := freshnesstest.CertifyUntil(archive, checkpoint, expiry).Verify(archive.ID, checkpoint.VoterKeys); err != nil {
 		t.Fatal(err)
 	}
 	for name, alter := range map[string]func(*freshness.Certificate){
@@ -62,11 +62,11 @@ func TestAlteredCertificateIsRejected(t *testing.T) {
 	} {
 		altered := freshnesstest.CertifyUntil(archive, checkpoint, expiry)
 		alter(&altered)
-		if err := altered.Verify(archive.ID, checkpoint.Voters); !errors.Is(err, freshness.ErrInvalid) {
+		if err := altered.Verify(archive.ID, checkpoint.VoterKeys); !errors.Is(err, freshness.ErrInvalid) {
 			t.Errorf("%s: Verify = %v, expected ErrInvalid", name, err)
 		}
 	}
-	if err := freshnesstest.CertifyUntil(archive, checkpoint, expiry).Verify(archive.ID, checkpoint.Voters[:6]); !errors.Is(err, freshness.ErrOtherVoters) {
+	if err := freshnesstest.CertifyUntil(archive, checkpoint, expiry).Verify(archive.ID, membership.VoterKeys{Voters: checkpoint.Voters[:6]}); !errors.Is(err, freshness.ErrOtherVoters) {
 		t.Errorf("Verify = %v, expected ErrOtherVoters", err)
 	}
 }
@@ -144,7 +144,7 @@ func FuzzParseCertificate(f *testing.F) {
 			t.Error("the certificate has a second encoding")
 		}
 		_, _ = parsed.CheckExpiry(expiry)
-		if parsed.Verify(archive.ID, checkpoint.Voters) == nil && parsed.Header != checkpoint.Header {
+		if parsed.Verify(archive.ID, checkpoint.VoterKeys) == nil && parsed.Header != checkpoint.Header {
 			t.Errorf("a header of epoch=%d verifies, which no voter has signed", parsed.Header.Epoch)
 		}
 	})

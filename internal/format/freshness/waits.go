@@ -42,16 +42,16 @@ func (w Waits) Verify(archiveID signing.Hash, checkpoint certificate.Checkpoint,
 	if w.Epoch < epoch || checkpoint.Header.Epoch < epoch {
 		return 0, fmt.Errorf("%w: waits of epoch=%d and a checkpoint of epoch=%d, expected at least epoch=%d", ErrInvalid, w.Epoch, checkpoint.Header.Epoch, epoch)
 	}
-	if w.VoterSetHash != checkpoint.Voters.Hash() {
+	if w.VoterSetHash != checkpoint.HashVoters() {
 		return 0, fmt.Errorf("waits of epoch=%d: %w", w.Epoch, ErrOtherVoters)
 	}
 	var wait time.Duration
-	err := verifyShares(archiveID, checkpoint.Voters, checkpoint.Voters.QuorumSize(), w.Shares, func(share WaitShare) (uint32, signing.Signature, Acknowledgement) {
+	err := verifyShares(archiveID, checkpoint.Voters, checkpoint.Voters.QuorumSize(), nil, w.Shares, func(share WaitShare) (uint32, signing.Signature, Acknowledgement) {
 		wait = max(wait, time.Duration(share.WaitMilli)*time.Millisecond)
 		return share.VoterIndex, share.Signature, Acknowledgement{Epoch: w.Epoch, VoterSetHash: w.VoterSetHash, WaitMilli: share.WaitMilli}
 	})
 	if err != nil {
-		return 0, fmt.Errorf("waits of epoch=%d: %w", w.Epoch, err)
+		return 0, fmt.Errorf("waits of epoch=%d: %w: %w", w.Epoch, ErrInvalid, err)
 	}
 	return min(wait, MaxWait), nil
 }

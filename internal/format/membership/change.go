@@ -3,6 +3,7 @@ package membership
 import (
 	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -28,7 +29,7 @@ const (
 	// SetVoterCandidates uses Keys as the standby list. Signers: the operator.
 	SetVoterCandidates ChangeKind = "set-voter-candidates"
 	// ClaimVote makes the candidate Keys[0] the operator's voter. It states that the server
-	// holds the epoch in CaughtUpEpoch. Signers: that server.
+	// holds the epoch in CaughtUpEpoch. From format 4 it may have Registration. Signers: that server.
 	ClaimVote ChangeKind = "claim-vote"
 	// SetAdmins uses Keys and Threshold. Signers: the current admins, and the new admins.
 	SetAdmins ChangeKind = "set-admins"
@@ -106,24 +107,25 @@ type Change struct {
 	// Revision is that operator's Revision or, for a change of the admins, the purges or the
 	// archive's settings, the AdminRevision.
 	// RemoveOperator may name an earlier one, and so may a decision of governance: see [Operator.GovernanceRevision].
-	Revision      uint64              `cbor:"4,keyasint,omitempty" json:"revision,omitempty"`
-	Admission     *Admission          `cbor:"5,keyasint,omitempty" json:"admission,omitempty"`
-	Servers       []NewServer         `cbor:"6,keyasint,omitempty" json:"servers,omitempty"`
-	Keys          []signing.PublicKey `cbor:"7,keyasint,omitempty" json:"keys,omitempty"`
-	Threshold     int                 `cbor:"8,keyasint,omitempty" json:"threshold,omitempty"`
-	CapacityBytes int64               `cbor:"9,keyasint,omitempty" json:"capacity_bytes,omitempty"`
-	ServerQuota   int                 `cbor:"10,keyasint,omitempty" json:"server_quota,omitempty"`
-	CaughtUpEpoch uint64              `cbor:"11,keyasint,omitempty" json:"caught_up_epoch,omitempty"`
-	IDs           []signing.Hash      `cbor:"12,keyasint,omitempty" json:"ids,omitempty"`
-	Format        int                 `cbor:"13,keyasint,omitempty" json:"format,omitempty"`
-	Regions       []string            `cbor:"14,keyasint,omitempty" json:"regions,omitempty"`
-	Address       string              `cbor:"15,keyasint,omitempty" json:"address,omitempty"`
-	Policy        *PolicySettings     `cbor:"16,keyasint,omitempty" json:"policy,omitempty"`
-	NonVoting     bool                `cbor:"17,keyasint,omitempty" json:"non_voting,omitempty"`
-	Prefix        string              `cbor:"18,keyasint,omitempty" json:"prefix,omitempty"`
-	PublisherName string              `cbor:"19,keyasint,omitempty" json:"publisher_name,omitempty"`
-	PathPrefixes  []string            `cbor:"20,keyasint,omitempty" json:"path_prefixes,omitempty"`
-	Versions      []PurgedVersion     `cbor:"24,keyasint,omitempty" json:"versions,omitempty"`
+	Revision      uint64                  `cbor:"4,keyasint,omitempty" json:"revision,omitempty"`
+	Admission     *Admission              `cbor:"5,keyasint,omitempty" json:"admission,omitempty"`
+	Servers       []NewServer             `cbor:"6,keyasint,omitempty" json:"servers,omitempty"`
+	Keys          []signing.PublicKey     `cbor:"7,keyasint,omitempty" json:"keys,omitempty"`
+	Threshold     int                     `cbor:"8,keyasint,omitempty" json:"threshold,omitempty"`
+	CapacityBytes int64                   `cbor:"9,keyasint,omitempty" json:"capacity_bytes,omitempty"`
+	ServerQuota   int                     `cbor:"10,keyasint,omitempty" json:"server_quota,omitempty"`
+	CaughtUpEpoch uint64                  `cbor:"11,keyasint,omitempty" json:"caught_up_epoch,omitempty"`
+	IDs           []signing.Hash          `cbor:"12,keyasint,omitempty" json:"ids,omitempty"`
+	Format        int                     `cbor:"13,keyasint,omitempty" json:"format,omitempty"`
+	Regions       []string                `cbor:"14,keyasint,omitempty" json:"regions,omitempty"`
+	Address       string                  `cbor:"15,keyasint,omitempty" json:"address,omitempty"`
+	Policy        *PolicySettings         `cbor:"16,keyasint,omitempty" json:"policy,omitempty"`
+	NonVoting     bool                    `cbor:"17,keyasint,omitempty" json:"non_voting,omitempty"`
+	Prefix        string                  `cbor:"18,keyasint,omitempty" json:"prefix,omitempty"`
+	PublisherName string                  `cbor:"19,keyasint,omitempty" json:"publisher_name,omitempty"`
+	PathPrefixes  []string                `cbor:"20,keyasint,omitempty" json:"path_prefixes,omitempty"`
+	Versions      []PurgedVersion         `cbor:"24,keyasint,omitempty" json:"versions,omitempty"`
+	Registration  *aggregate.Registration `cbor:"25,keyasint,omitempty" json:"registration,omitempty"`
 }
 
 // MessageType implements [signing.Message].

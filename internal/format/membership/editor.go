@@ -82,7 +82,12 @@ func (e *Editor) apply(change Change, authorize func(Operator) (authority, error
 	if err != nil {
 		return err
 	}
-	return e.edit(func(m *Membership) error { return m.applyToOperator(index, change, signedBy, e.epoch) })
+	return e.edit(func(m *Membership) error {
+		if err := m.applyToOperator(index, change, signedBy, e.epoch); err != nil || change.Registration == nil {
+			return err
+		}
+		return registerKey(e.archiveID, m, index, change)
+	})
 }
 
 // VoteLiabilityEpochCount is the number of epochs after the end of a key's vote in which evidence against
@@ -183,7 +188,7 @@ func (e *Editor) edit(modify func(*Membership) error) error {
 		}
 	}
 	next.VoterChangeCount, next.FirstCountedEpoch = e.parent.VoterChangeCount, e.parent.FirstCountedEpoch
-	if changedCount > 0 && next.HasFormat(3) {
+	if (changedCount > 0 || hasNewAggregationKey(e.parent, next)) && next.HasFormat(3) {
 		next.VoterChangeCount, next.FirstCountedEpoch = next.VoterChangeCount+1, cmp.Or(next.FirstCountedEpoch, e.epoch)
 	}
 	if !slices.ContainsFunc(next.Operators, Operator.HasVoter) {
@@ -222,6 +227,8 @@ func validateShape(change Change) error {
 		return errors.New("a format is required for upgrade-format, and not allowed otherwise")
 	case change.describesPublisher() && change.Kind != AddPublisher && change.Kind != UpdatePublisher:
 		return errors.New("a publisher's name and prefixes are allowed only for add-publisher and update-publisher")
+	case change.Registration != nil && change.Kind != ClaimVote:
+		return errors.New("an aggregation key is allowed only for claim-vote")
 	case (change.Operator != "") != needsOperator:
 		return fmt.Errorf("operator=%.100q does not match the kind of change", change.Operator)
 	case needsOneKey && len(change.Keys) != 1:

@@ -49,7 +49,7 @@ func (o Operator) matchesAdmission(admission *Admission) bool {
 func (m *Membership) hasOperatorEffect(index int, change Change) bool {
 	operator := m.Operators[index]
 	if change.Kind == ClaimVote {
-		return operator.Voter == change.Keys[0]
+		return operator.Voter == change.Keys[0] && (change.Registration == nil || GetVoterKeys(m).HasAggregationKey(operator.Voter))
 	}
 	if operator.Revision <= change.Revision {
 		return false

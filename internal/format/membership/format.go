@@ -41,7 +41,7 @@ func (m *Membership) closeEarlierDecisions() {
 // requiredFormat returns the earliest format that has the kind of c and every field that it sets.
 func (c Change) requiredFormat() int {
 	switch {
-	case c.Kind == UpdatePublisher, c.Kind == SetWitnesses, c.describesPublisher():
+	case c.Kind == UpdatePublisher, c.Kind == SetWitnesses, c.describesPublisher(), c.Registration != nil:
 		return 4
 	case slices.Contains([]ChangeKind{SetRegions, SetAddress, SetPolicy, UpdateServers, SetVoting, SetOperatorPrefix}, c.Kind),
 		len(c.Versions) > 0, len(c.Regions) > 0, c.Address != "", c.NonVoting, c.Prefix != "",

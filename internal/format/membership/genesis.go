@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -30,6 +31,8 @@ type Founding struct {
 	Format  int
 	Regions []string
 	Address string
+	// AggregationKeys holds, by server, the keys that the founder has derived itself. A genesis has no proofs of possession.
+	AggregationKeys map[signing.PublicKey]aggregate.PublicKey
 }
 
 // NewGenesis builds a genesis. The first server of each vote-eligible operator is its voter.
@@ -52,6 +55,11 @@ func NewGenesis(name string, policy Policy, founding Founding) (Genesis, error) 
 		}
 		if members.IsVoteEligible(index) {
 			members.Operators[index].Voter = admission.Servers[0].Key
+		}
+	}
+	if members.HasFormat(4) {
+		for index, server := range members.Servers {
+			members.Servers[index].AggregationKey = founding.AggregationKeys[server.Key]
 		}
 	}
 	if !slices.ContainsFunc(members.Operators, Operator.HasVoter) {

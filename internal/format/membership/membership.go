@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -52,6 +53,8 @@ type Server struct {
 	DoubleVoteApplied bool `cbor:"9,keyasint,omitempty"`
 	// VoteEndedEpoch is, from format 3, the epoch in which this key last ceased to be a voter, or 0.
 	VoteEndedEpoch uint64 `cbor:"10,keyasint,omitempty"`
+	// AggregationKey is set once, from format 4, by a claim of the vote.
+	AggregationKey aggregate.PublicKey `cbor:"11,keyasint,omitempty"`
 }
 
 // Operator is one admitted institution: the unit of every count.
@@ -133,6 +136,7 @@ type Membership struct {
 type derivedIndexes struct {
 	root                 signing.Hash
 	voters               VoterSet
+	aggregationKeys      []aggregate.PublicKey
 	serverIndexes        map[signing.PublicKey]int32
 	activeServers        [][]int
 	purgeEpochs          map[signing.Hash]uint64
@@ -160,6 +164,7 @@ func (m *Membership) getIndexes() *derivedIndexes {
 				d.storingOperatorCount++
 			}
 		}
+		d.aggregationKeys = listAggregationKeys(m.Servers, d)
 		d.purgeEpochs = make(map[signing.Hash]uint64, len(m.Purges))
 		for _, purge := range m.Purges {
 			d.purgeEpochs[purge.ID] = purge.Epoch
@@ -252,9 +257,6 @@ func (m *Membership) IsVoteEligible(operatorIndex int) bool {
 
 // VoterSet lists the voting servers' keys, one per operator, in operator order.
 type VoterSet []signing.PublicKey
-
-// Hash returns the hash that an epoch header names.
-func (v VoterSet) Hash() signing.Hash { return signing.HashValue("voter-set/1", v) }
 
 // QuorumSize returns the number of signatures in a certificate of this set.
 func (v VoterSet) QuorumSize() int { return QuorumSize(len(v)) }

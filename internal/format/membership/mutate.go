@@ -157,7 +157,7 @@ func advanceRevision(current *uint64, named uint64) error {
 func (m *Membership) claimVote(index int, change Change, epoch uint64) error {
 	operator, key := &m.Operators[index], change.Keys[0]
 	switch {
-	case operator.Voter == key:
+	case operator.Voter == key && change.Registration == nil:
 		return fmt.Errorf("server %s is the voter: %w", key, ErrNoEffect)
 	case !m.IsVoteEligible(index):
 		return fmt.Errorf("the operator may not vote: it is barred, or an earlier operator has prefix=%s", operator.Prefix)

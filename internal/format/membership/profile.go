@@ -5,6 +5,7 @@ package membership
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -62,7 +63,7 @@ func (m *Membership) updateServers(change Change) error {
 func (m *Membership) hasProfiles(change Change) bool {
 	return !slices.ContainsFunc(change.Servers, func(update NewServer) bool {
 		index, found := m.FindServer(update.Key)
-		return !found || m.Servers[index] != m.Servers[index].applyProfile(update)
+		return !found || !reflect.DeepEqual(m.Servers[index], m.Servers[index].applyProfile(update))
 	})
 }
 

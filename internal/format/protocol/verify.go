@@ -24,7 +24,7 @@ func (a Answer) VerifyEpoch(archiveID signing.Hash, base certificate.Checkpoint)
 	}
 	switch {
 	case err != nil || a.Chain == nil:
-	case proof != nil && len(a.Chain.Latest.Commits.Signatures) == 0 && a.Chain.Latest.Header == proof.Header && !proof.Header.ChangesVoters():
+	case proof != nil && !certificate.HasCommits(a.Chain.Latest) && a.Chain.Latest.Header == proof.Header && !proof.Header.ChangesVoters():
 		verified, err = verifyChainToProof(archiveID, base, *a.Chain, *proof)
 		if err == nil {
 			return verified, proof, nil
@@ -33,7 +33,7 @@ func (a Answer) VerifyEpoch(archiveID signing.Hash, base certificate.Checkpoint)
 		verified, err = base.VerifyChain(archiveID, *a.Chain)
 	}
 	if err == nil && proof != nil {
-		err = cmp.Or(checkCoverage(proof.Header, verified.Checkpoint.Header), proof.Verify(archiveID, verified.Checkpoint.Voters))
+		err = cmp.Or(checkCoverage(proof.Header, verified.Checkpoint.Header), proof.Verify(archiveID, verified.Checkpoint.VoterKeys))
 		if errors.Is(err, freshness.ErrOtherVoters) {
 			return verified, nil, nil
 		}
@@ -47,7 +47,7 @@ func (a Answer) VerifyEpoch(archiveID signing.Hash, base certificate.Checkpoint)
 // CanReplaceCommits reports whether proof, a valid certificate of voterCount voters, lets an answer
 // omit the commits of its header. That takes as many signers, and the same voters, as the commits have.
 func CanReplaceCommits(proof freshness.Certificate, voterCount int) bool {
-	return len(proof.Shares) >= membership.QuorumSize(voterCount) && !proof.Header.ChangesVoters()
+	return freshness.CountSigners(proof) >= membership.QuorumSize(voterCount) && !proof.Header.ChangesVoters()
 }
 
 // verifyChainToProof is [certificate.Checkpoint.VerifyChain] for a chain whose Latest is the header of proof, without commits.
@@ -64,7 +64,7 @@ func verifyChainToProof(archiveID signing.Hash, base certificate.Checkpoint, cha
 	if header.Epoch <= known.Header.Epoch || !CanReplaceCommits(proof, len(known.Voters)) {
 		return verified, fmt.Errorf("%w: epoch=%d has no commits", certificate.ErrInvalid, header.Epoch)
 	}
-	err := cmp.Or(certificate.CheckSuccession(known.Header, header), proof.Verify(archiveID, known.Voters), certificate.CheckAncestry(base.Header, header, chain.Ancestry))
+	err := cmp.Or(certificate.CheckSuccession(known.Header, header), proof.Verify(archiveID, known.VoterKeys), certificate.CheckAncestry(base.Header, header, chain.Ancestry))
 	verified.Chain.Latest, verified.Checkpoint.Header = chain.Latest, header
 	return verified, err
 }

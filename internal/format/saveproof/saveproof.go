@@ -82,7 +82,7 @@ func (f File) Verify() (Finding, error) {
 	}
 	return Finding{
 		ArchiveID: f.ArchiveID, ArchiveName: genesis.Name, Epoch: checkpoint.Header.Epoch,
-		ManifestRoot: checkpoint.Header.ManifestRoot, SignerCount: len(chain.Latest.Commits.Signatures), Files: f.Files,
+		ManifestRoot: checkpoint.Header.ManifestRoot, SignerCount: certificate.CountSigners(chain.Latest.Commits), Files: f.Files,
 	}, nil
 }
 

@@ -52,8 +52,13 @@ func (s Signed[T]) DecodeUnverified() (T, error) { return Decode[T](s.Payload) }
 
 func (s Signed[T]) signedBytes(archiveID Hash) []byte {
 	var zero T
-	buffer := appendDomain(make([]byte, 0, len(s.Payload)+96), zero.MessageType())
-	return append(append(buffer, archiveID[:]...), s.Payload...)
+	return BuildSignedBytes(archiveID, zero.MessageType(), s.Payload)
+}
+
+// BuildSignedBytes returns the bytes that a signature of payload covers.
+func BuildSignedBytes(archiveID Hash, messageType string, payload []byte) []byte {
+	buffer := appendDomain(make([]byte, 0, len(payload)+96), messageType)
+	return append(append(buffer, archiveID[:]...), payload...)
 }
 
 // Batch verifies many signatures at about half the cost of verifying each.

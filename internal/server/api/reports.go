@@ -68,7 +68,7 @@ func (h *Handler) describeEpoch(state *ledger.State, certified certificate.Certi
 	return protocol.EpochReport{
 		Epoch: header.Epoch, Time: header.Time().UTC(), HeaderHash: header.Hash(), ParentHash: header.ParentHash,
 		ManifestRoot: header.ManifestRoot, MembershipRoot: header.MembershipRoot, FileCount: header.FileCount, ByteCount: header.ByteCount,
-		Round: certified.Commits.Round, SignerCount: len(certified.Commits.Signatures),
+		Round: certified.Commits.Round, SignerCount: certificate.CountSigners(certified.Commits),
 		VoterCount: voterCount, QuorumSize: membership.QuorumSize(voterCount),
 	}, err
 }
@@ -79,7 +79,7 @@ func (h *Handler) countVoters(state *ledger.State, header certificate.Header) (i
 		return len(state.Voters), nil
 	}
 	voters, err := h.config.Ledger.FindVoters(header.Epoch)
-	return len(voters), err
+	return len(voters.Voters), err
 }
 
 func (h *Handler) getServers(*http.Request) (any, error) {

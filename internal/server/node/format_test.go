@@ -14,6 +14,6 @@ func TestAnchorHoldsTheCertificateOfItsEpoch(t *testing.T) {
 	m.waitUntil("the anchor file has valid commits", func() bool {
 		anchor, err := trustfile.LoadAnchor(m.getAnchorPath(), soleArchive.ID)
 		stored := certificate.Certificate{Header: anchor.Checkpoint.Header, Commits: anchor.Commits}
-		return err == nil && stored.Verify(soleArchive.ID, anchor.Checkpoint.Voters) == nil
+		return err == nil && stored.Verify(soleArchive.ID, anchor.Checkpoint.VoterKeys) == nil
 	})
 }

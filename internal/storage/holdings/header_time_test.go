@@ -14,7 +14,7 @@ func TestHeaderTimeAloneDeletesNoRetiredObject(t *testing.T) {
 	h.ledger.Retire("test", retired.ID.String())
 	proposal, err := h.ledger.BuildProposal(nil, time.Now().Add(2*h.config.Policy.RetentionPeriod))
 	requireError(t, err, nil)
-	requireError(t, h.ledger.Commit(certificatetest.Certify(h.ledger.Archive, h.ledger.Current().Voters, proposal.Header), proposal.Set), nil)
+	requireError(t, h.ledger.Commit(certificatetest.Certify(h.ledger.Archive, h.ledger.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set), nil)
 	requireError(t, h.Scrub(t.Context()), nil)
 	requireEqual(t, "stored", h.isStored(retired), true)
 }

@@ -21,7 +21,7 @@ func TestRetentionOfARestorableVersionStartsWhenItsPathIsRetired(t *testing.T) {
 	applyTwoDaysAgo := func(operation changeset.Operation) {
 		proposal, err := h.ledger.BuildProposal([]changeset.Change{changesettest.Sign(h.archive, operation)}, time.Now().Add(-48*time.Hour))
 		requireError(t, err, nil)
-		requireError(t, h.ledger.Commit(certificatetest.Certify(h.archive, h.ledger.Current().Voters, proposal.Header), proposal.Set), nil)
+		requireError(t, h.ledger.Commit(certificatetest.Certify(h.archive, h.ledger.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set), nil)
 	}
 	for _, path := range []string{"early", "late", "version"} {
 		applyTwoDaysAgo(changesettest.Put(h.ledger.Tree(), path, []byte(path)))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -75,7 +76,9 @@ func (a *adversary) isCooperating() bool { return a.world.drawChance(a.cooperati
 
 func (a *adversary) sign(voterIndex int, voteType certificate.VoteType, round uint64, hash signing.Hash) *epoch.SignedVote {
 	key, vote := a.getVoters()[voterIndex], certificate.Vote{Type: voteType, Epoch: a.epoch, Round: round, HeaderHash: hash}
-	return &epoch.SignedVote{Voter: key, Vote: vote, Signature: computeSignature(key, vote)}
+	share := computeShare(key, vote)
+	share[0] ^= byte(a.epoch+round) % 2 // Every second one is invalid.
+	return &epoch.SignedVote{Voter: key, Vote: vote, Signature: computeSignature(key, vote), Share: share}
 }
 
 // send sends message between two voters of the current epoch.
@@ -208,11 +211,16 @@ func (a *adversary) propose(own int, round uint64) {
 	}
 }
 
-// forgeCertificate sends a certificate that repeats its own signatures, or has too few.
+// forgeCertificate sends a certificate that repeats its own signatures, also in an aggregate, or has too few.
 func (a *adversary) forgeCertificate(own int, round uint64) {
 	proposal, voters := a.inventProposal(own), a.getVoters()
 	commits := &certificate.Quorum{Round: round, Signatures: a.signWithOwnVoters(certificate.Commit, round, proposal.hash)}
-	for isPadded := a.world.drawChance(0.5); isPadded && len(commits.Signatures) < voters.QuorumSize(); {
+	vote, shares := certificate.Vote{Type: certificate.Commit, Epoch: a.epoch, Round: round, HeaderHash: proposal.hash}, map[uint32]aggregate.Share{}
+	for _, share := range commits.Signatures {
+		shares[share.VoterIndex] = computeShare(voters[share.VoterIndex], vote)
+	}
+	commits.Aggregate = combineShares(getVoterKeys(a.world.seed, voters), vote, shares)
+	for isPadded := a.world.drawChance(0.5); isPadded && certificate.CountSigners(*commits) < voters.QuorumSize(); {
 		commits.Signatures = append(commits.Signatures, commits.Signatures[len(commits.Signatures)-1])
 	}
 	a.reveal(own, &epoch.Message{Kind: epoch.KindDecision, Header: &proposal.header, Quorum: commits, ChangeSet: proposal.changeSet}, "forged certificate")

@@ -111,6 +111,11 @@ func (w *world) checkCommit(committed block, decision epoch.Decision) {
 	for _, voter := range parent.voters {
 		votingOperators |= 1 << w.archive.operatorIndexes[w.archive.serverIndexes[voter]]
 	}
+	for index, voter := range parent.voters {
+		if decision.Certificate.Commits.Aggregate.HasSigner(uint32(index)) {
+			signingOperators |= 1 << w.archive.operatorIndexes[w.archive.serverIndexes[voter]]
+		}
+	}
 	for _, share := range decision.Certificate.Commits.Signatures {
 		signingOperators |= 1 << w.archive.operatorIndexes[w.archive.serverIndexes[parent.voters[share.VoterIndex]]]
 	}

@@ -51,10 +51,10 @@ func (n *historyNode) certifyChild(archive membershiptest.Archive, members *memb
 	parent := n.getHeader()
 	header := parent
 	header.Epoch, header.ParentHash, header.VoterSetHash, header.UnixMilli = parent.Epoch+1, parent.Hash(), parent.NextVoterSetHash, unixMilli
-	header.MembershipRoot, header.NextVoterSetHash = members.Root(), members.VoterSet().Hash()
+	header.MembershipRoot, header.NextVoterSetHash = members.Root(), membership.GetVoterKeys(members).HashVoters()
 	header = certificate.AddAncestry(header, parent, n.computeChildRoot(), members)
 	child := *n
-	child.certified, child.members, child.path = certificatetest.Certify(archive, n.members.VoterSet(), header), members, append(slices.Clip(n.path), n)
+	child.certified, child.members, child.path = certificatetest.Certify(archive, membership.GetVoterKeys(n.members), header), members, append(slices.Clip(n.path), n)
 	if header.ChangesVoters() {
 		child.transitions = append(slices.Clip(n.transitions), certificate.Transition{Certificate: child.certified, NextVoters: members.VoterSet()})
 	}
@@ -92,8 +92,8 @@ func (n *historyNode) buildChain(ownEpoch uint64) certificate.Chain {
 // buildPosition describes n to the decision function.
 func (n *historyNode) buildPosition(genesis membership.Genesis) certificate.Position {
 	return certificate.Position{
-		Checkpoint: certificate.Checkpoint{Header: n.getHeader(), Voters: n.members.VoterSet()},
-		Members:    n.members, Record: n.record, GenesisVoters: genesis.Members.VoterSet(),
+		Checkpoint: certificate.Checkpoint{Header: n.getHeader(), VoterKeys: membership.GetVoterKeys(n.members)},
+		Members:    n.members, Record: n.record, GenesisVoters: membership.GetVoterKeys(genesis.Members),
 		FindHeaderHash: func(epoch uint64) (hash signing.Hash, isKnown bool) {
 			if index := n.findAncestor(epoch); index >= 0 {
 				return n.path[index].getHeader().Hash(), true

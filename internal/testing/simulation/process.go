@@ -68,7 +68,7 @@ func (p *process) start() {
 	}
 	p.pausedUntil, p.timerAt = 0, epoch.Never
 	p.machine = epoch.New(epoch.Config{
-		Key: p.key, Incarnation: incarnation, Signatures: p, Application: p, RequiredEpoch: p.anchorEpoch, Anchor: p.disk.anchor,
+		Key: p.key, Incarnation: incarnation, Signatures: processSignatures{p}, Application: p, RequiredEpoch: p.anchorEpoch, Anchor: p.disk.anchor,
 		RoundTimeout: roundTimeout, EpochInterval: w.scenario.epochInterval,
 		IsDisconnected: p.isDisconnected, IsReplicating: func() bool { return p.disk.epoch%3 == 2 },
 	}, p.disk.state)
@@ -86,6 +86,7 @@ func (p *process) advance(age time.Duration) {
 	p.jobs = map[signing.Hash]time.Duration{}
 	p.perform(p.machine.Advance(p.getTime(), epoch.Parent{
 		Epoch: p.disk.epoch, Voters: state.voters, Witnesses: state.Members.Witnesses, Age: age, MaxBuildTime: p.world.scenario.maxWorkTime,
+		AggregationKeys: getVoterKeys(p.world.seed, state.voters).AggregationKeys,
 	}))
 }
 
@@ -227,7 +228,7 @@ func (p *process) commit(decision epoch.Decision) {
 	parent, hash := w.chain[p.disk.epoch], header.Hash()
 	voters := parent.state.voters
 	state, err := w.verifyProposal(parent, header, decision.ChangeSet)
-	if err != nil || commits.CheckSigners(len(voters), voters.QuorumSize()) != nil || verifySignatures(voters, certificate.Commit, header.Epoch, hash, commits) != nil {
+	if err != nil || commits.CheckSigners(len(voters), voters.QuorumSize()) != nil || verifySignatures(getVoterKeys(w.seed, voters), certificate.Commit, header.Epoch, hash, commits) != nil {
 		if from := w.archive.serverIndexes[decision.From]; !w.adversary.ownsServer(from) {
 			w.fail(NoFalseAccusation, "server %d refuses the certificate of server %d", p.serverIndex, from)
 		}

@@ -93,7 +93,8 @@ func TestEpochSchedulesAreSafeAndLive(t *testing.T) {
 		"epochs after a round change", "crash", "unsynced write lost", "power loss of the whole mesh", "pause", "partition",
 		"one-way partition", "clock jump", "empty disk", "old disk", "ledger discarded", "second copy of a key",
 		"file saved", "vote claimed", "operator admitted", "operator removed", "server excluded",
-		"split vote", "saved file omitted", "lock hidden", "certificate withheld", "forged certificate refused", "invalid signature")
+		"split vote", "saved file omitted", "lock hidden", "certificate withheld", "forged certificate refused", "invalid signature",
+		"aggregated quorums", "partly aggregated quorums")
 }
 
 func TestCorruptionSchedulesAreSafeAndLive(t *testing.T) {

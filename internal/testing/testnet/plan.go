@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -133,12 +134,13 @@ func planArchive(topology Topology) (membership.Genesis, []Server, error) {
 		planner.admit(fmt.Sprintf("subnet-%03d", index), formatPrefix(topology.OperatorCount+1), "sybil", planSybilOperator(topology, 1), serverCapacityBytes)
 	}
 	genesis, err := membership.NewGenesis(cmp.Or(topology.ArchiveName, "testnet"), topology.Policy(), membership.Founding{
-		Admins:         []signing.PublicKey{topology.DeriveKey("admin").Public()},
-		AdminThreshold: 1,
-		Format:         topology.Format,
-		Regions:        topology.listCertifiedRegions(),
-		Publishers:     []signing.PublicKey{topology.DeriveKey("publisher").Public()},
-		Operators:      planner.admissions,
+		Admins:          []signing.PublicKey{topology.DeriveKey("admin").Public()},
+		AdminThreshold:  1,
+		Format:          topology.Format,
+		Regions:         topology.listCertifiedRegions(),
+		Publishers:      []signing.PublicKey{topology.DeriveKey("publisher").Public()},
+		Operators:       planner.admissions,
+		AggregationKeys: deriveAggregationKeys(topology, planner.admissions),
 	})
 	if err != nil {
 		return membership.Genesis{}, nil, fmt.Errorf("plan the genesis: %w", err)
@@ -147,6 +149,18 @@ func planArchive(topology Topology) (membership.Genesis, []Server, error) {
 		planner.servers[index].Voter = genesis.Members.Operators[server.OperatorIndex].Voter == server.Key
 	}
 	return genesis, planner.servers, nil
+}
+
+// deriveAggregationKeys returns the keys that the voters of a large archive would otherwise register in its first epochs.
+func deriveAggregationKeys(topology Topology, admissions []membership.Admission) map[signing.PublicKey]aggregate.PublicKey {
+	if topology.OperatorCount < membership.MinAggregationVoterCount || topology.FromInit {
+		return nil
+	}
+	keys := map[signing.PublicKey]aggregate.PublicKey{}
+	for _, admission := range admissions {
+		keys[admission.Servers[0].Key] = aggregate.DeriveKey(topology.DeriveKey(admission.Servers[0].Name)).Public()
+	}
+	return keys
 }
 
 // planner accumulates admissions, and their servers in membership order.

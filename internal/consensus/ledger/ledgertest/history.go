@@ -24,7 +24,7 @@ func (l *Ledger) SkipTo(epoch uint64) *ledger.State {
 		header.Epoch, header.ParentHash, header.VoterSetHash, header.ChangeSetHash = parent.Epoch+1, parent.Hash(), parent.NextVoterSetHash, changeset.Set{}.Hash()
 		header = certificate.AddAncestry(header, parent, ancestors.Root(), state.Members)
 	}
-	chain := certificate.Chain{Latest: certificatetest.Certify(l.Archive, state.Voters, header)}
+	chain := certificate.Chain{Latest: certificatetest.Certify(l.Archive, state.Checkpoint().VoterKeys, header)}
 	for _, target := range append([]*ledger.Ledger{l.Ledger}, l.Followers...) {
 		l.requireNoError(target.Import(l.t.Context(), chain, state.Members, nil, func(_ context.Context, start, count uint64) ([]signing.Hash, error) {
 			return hashes[start:][:count], nil

@@ -63,7 +63,7 @@ func (l *Ledger) Certify(changes ...changeset.Change) (certificate.Certificate, 
 		l.t.Fatal(rejection)
 	}
 	vote := certificate.Vote{Type: certificate.Commit, Incarnation: l.Incarnation, Epoch: proposal.Header.Epoch, HeaderHash: proposal.Header.Hash()}
-	return certificate.Certificate{Header: proposal.Header, Commits: certificatetest.SignQuorum(l.Archive, l.Current().Voters, vote)}, proposal.Set
+	return certificate.Certificate{Header: proposal.Header, Commits: certificatetest.SignQuorum(l.Archive, l.Current().Checkpoint().VoterKeys, vote)}, proposal.Set
 }
 
 // Advance commits a next epoch with all of changes, which may be none, and returns it.

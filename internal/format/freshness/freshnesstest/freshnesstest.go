@@ -22,7 +22,11 @@ func CertifyNonce(archive membershiptest.Archive, checkpoint certificate.Checkpo
 }
 
 func addShares(archive membershiptest.Archive, checkpoint certificate.Checkpoint, unsigned freshness.Certificate) freshness.Certificate {
+	unsigned.Aggregate = membershiptest.SignAggregate(archive, checkpoint.VoterKeys, unsigned.GetStatement())
 	for index, voter := range checkpoint.Voters[:checkpoint.Voters.QuorumSize()] {
+		if unsigned.Aggregate.HasSigner(uint32(index)) {
+			continue
+		}
 		signed := signing.Sign(archive.FindServerKey(voter), archive.ID, unsigned.GetStatement())
 		unsigned.Shares = append(unsigned.Shares, freshness.Share{VoterIndex: uint32(index), Signature: signed.Signature})
 	}
@@ -31,7 +35,7 @@ func addShares(archive membershiptest.Archive, checkpoint certificate.Checkpoint
 
 // SignWaits returns the acknowledgements of checkpoint by the smallest quorum of its voters, each with wait.
 func SignWaits(archive membershiptest.Archive, checkpoint certificate.Checkpoint, wait time.Duration) freshness.Waits {
-	waits := freshness.Waits{Epoch: checkpoint.Header.Epoch, VoterSetHash: checkpoint.Voters.Hash()}
+	waits := freshness.Waits{Epoch: checkpoint.Header.Epoch, VoterSetHash: checkpoint.HashVoters()}
 	acknowledgement := freshness.Acknowledgement{Epoch: waits.Epoch, VoterSetHash: waits.VoterSetHash, WaitMilli: uint32(wait.Milliseconds())}
 	for index, voter := range checkpoint.Voters[:checkpoint.Voters.QuorumSize()] {
 		signed := signing.Sign(archive.FindServerKey(voter), archive.ID, acknowledgement)

@@ -4,6 +4,7 @@ package membershiptest
 import (
 	"fmt"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -49,6 +50,19 @@ func NewFormat3(operatorCount, serverCount int) Archive {
 	return NewCustom(operatorCount, serverCount, membership.DefaultPolicy(), func(founding *membership.Founding) { founding.Format = 3 })
 }
 
+// AddAggregationKeys gives the first server of each operator its aggregation key. It is an argument of [NewCustom].
+func AddAggregationKeys(founding *membership.Founding) {
+	founding.AggregationKeys = map[signing.PublicKey]aggregate.PublicKey{}
+	for _, operator := range founding.Operators {
+		founding.AggregationKeys[operator.Servers[0].Key] = aggregate.DeriveKey(DeriveKey(operator.Servers[0].Name)).Public()
+	}
+}
+
+// NewAggregating is [New] for voters that have aggregation keys.
+func NewAggregating(operatorCount, serverCount int) Archive {
+	return NewCustom(operatorCount, serverCount, membership.DefaultPolicy(), AddAggregationKeys)
+}
+
 // NewCustom is [NewWithPolicy] with the founding members edited by customize, for example to set regions.
 func NewCustom(operatorCount, serverCount int, policy membership.Policy, customize func(*membership.Founding)) Archive {
 	archive := Archive{AdminKey: DeriveKey("admin"), PublisherKey: DeriveKey("publisher")}
@@ -88,4 +102,15 @@ func (a Archive) FindServerKey(public signing.PublicKey) signing.PrivateKey {
 		}
 	}
 	panic("no private key for server " + public.String())
+}
+
+// SignAggregate returns the signature of message by those of the smallest quorum of keys that have an aggregation key, or nil.
+func SignAggregate(archive Archive, keys membership.VoterKeys, message signing.Message) *aggregate.Signature {
+	shares := map[uint32]aggregate.Share{}
+	for index, voter := range keys.Voters[:keys.Voters.QuorumSize()] {
+		if keys.HasAggregationKey(voter) {
+			shares[uint32(index)] = aggregate.DeriveKey(archive.FindServerKey(voter)).Sign(archive.ID, message)
+		}
+	}
+	return aggregate.Combine(archive.ID, keys.AggregationKeys, message, shares)
 }

@@ -140,7 +140,7 @@ func (m *Mesh) PublishAt(t testing.TB, headerTime time.Time, path string, data [
 	if err != nil {
 		t.Fatal(err)
 	}
-	certified := certificatetest.Certify(m.Source.Archive, m.Source.Current().Voters, proposal.Header)
+	certified := certificatetest.Certify(m.Source.Archive, m.Source.Current().Checkpoint().VoterKeys, proposal.Header)
 	for _, target := range append([]*ledger.Ledger{m.Source.Ledger}, m.Source.Followers...) {
 		if err := target.Commit(certified, proposal.Set); err != nil {
 			t.Fatal(err)

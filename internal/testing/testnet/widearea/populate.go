@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
@@ -131,7 +132,7 @@ func certifyFirstEpoch(state testnet.State, archive trustfile.File, delta manife
 	for _, server := range state.Select(func(server testnet.Server) bool { return server.Voter }) {
 		keys.ServerKeys = append(keys.ServerKeys, state.Topology.DeriveKey(server.Name))
 	}
-	return certificatetest.Certify(keys, archive.Genesis.Members.VoterSet(), header)
+	return certificatetest.Certify(keys, membership.GetVoterKeys(archive.Genesis.Members), header)
 }
 
 // writeObjects adds the missing objects at indexes to the store in directory, which other processes may share.

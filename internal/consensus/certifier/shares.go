@@ -1,0 +1,43 @@
+package certifier
+
+import (
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+)
+
+// A share takes about 1 ms, so each collector gets sharesPerSecond, and shareBurstCount at once.
+// A correct one asks for up to 9 in a slot in which it collects, times maxHeaderCount.
+const sharesPerSecond, shareBurstCount = 9, 27
+
+// shareSigner signs statements with the voter's aggregation key.
+type shareSigner struct {
+	config Config
+	// limiters holds a *[rate.Limiter] for each voter that has asked.
+	limiters sync.Map
+}
+
+// signShare returns nil if this voter has no aggregation key, or collector is no voter or exceeds its rate.
+func (s *shareSigner) signShare(collector signing.PublicKey, statement freshness.Statement) aggregate.Share {
+	keys := s.config.Ledger.Current().Checkpoint().VoterKeys
+	if !keys.HasAggregationKey(s.config.Key.Public()) || !slices.Contains(keys.Voters, collector) {
+		return nil
+	}
+	if limiter, _ := s.limiters.LoadOrStore(collector, rate.NewLimiter(sharesPerSecond, shareBurstCount)); !limiter.(*rate.Limiter).Allow() {
+		return nil
+	}
+	return aggregate.DeriveKey(s.config.Key).Sign(s.config.Ledger.ArchiveID(), statement)
+}
+
+// aggregateCertificate replaces each signature of collected whose voter has a valid one in shares.
+func aggregateCertificate(archiveID signing.Hash, keys membership.VoterKeys, collected freshness.Certificate, shares map[uint32]aggregate.Share) freshness.Certificate {
+	collected.Aggregate = aggregate.Combine(archiveID, keys.AggregationKeys, collected.GetStatement(), shares)
+	collected.Shares = slices.DeleteFunc(collected.Shares, func(share freshness.Share) bool { return collected.Aggregate.HasSigner(share.VoterIndex) })
+	return collected
+}
