@@ -11,3 +11,46 @@ In namespaces, one seed gave 364 on one host and 3,568 on another, and all machi
 2. Do the commands for 600 machines work, with Sybils and the peer? A failed start at that size costs a quarter of the machine time.
 
 The smallest mesh with a fast server in each region has 60 servers: 78 machines and 158 vCPUs.
+
+## The runs
+
+Commit 62632870, seed 9101, 60 servers, 70 Sybils and 200,000 entries, at the full rate with faults, MTU 60,000, HTTP. No answer was wrong, and no read of the mesh failed.
+
+| Run | Warm | One-shot | Plain |
+|---|---|---|---|
+| Limit | 22; 163 | 62; 281 | 42; 176 |
+| 60 s, BBR, Sybils withhold gossip | 58; 833 | 121; 1,242 | 175; 1,945 |
+| 20 s after a restart, BBR, honest Sybils, twice | 61; 923 and 63; 969 | 120; 1,272 and 121; 1,379 | 175; 2,987 and 189; 2,222 |
+| The same with CUBIC, alternating | 71; 963 and 70; 961 | 130; 1,163 and 128; 1,673 | 196; 1,602 and 187; 2,428 |
+| The peer, 30 s | 152; failed | 346; failed | 337; failed |
+
+The peer failed 1.2% of its reads, all in `oc`, whose only fast mirror was offline. That says little about the peer at full size.
+
+## The answer: stolen CPU time
+
+The report now shows each machine's time. The hypervisor withheld 18% of the readers' CPU time and 11 to 12% of the fast servers', although they were idle for half of it.
+Single machines lost 30 to 56%. Which ones changed from run to run, and the slowest reads followed them:
+
+| In the 60 s run | Stolen | Share of the reads | Share of the slowest 1% | Warm |
+|---|---|---|---|---|
+| The worst reader | 37% | 6.7% | 31% | 73; 2,677 |
+| The best reader, in the same region | | 6.7% | | 38; 359 |
+| The worst server | 33% | 5.1% | 16% | |
+| All but five readers and two servers | | 65% | | 49; 526 |
+
+The last row also drops `oc`, which had no fast server, so it overstates the effect. Between 20 and 25 s, the worst reader's reads took up to 7 s from many different servers.
+That stolen time delays reads is inferred from this correlation; no run had dedicated cores. Kernel time, which includes the tunnels, was three times the user time.
+
+**Wrong guess:** BBR's rate estimate. CUBIC has the same p99 and a higher median. Retransmissions were 0.08% of a fast server's segments.
+
+The product's own part, from the pieces of the slow reads on undisturbed machines:
+
+- 55 to 81% of the warm reads made a separate lookup first, which is 23 of the 68 ms of the fastest 90%.
+- A paused server was awaited for 1,026 ms and a trickling one for 746 ms before another was asked.
+- A cache's fetch took 400 to 900 ms behind a reported wait of 40 ms.
+- A cold read from another region costs three of its round trips.
+
+## What broke in the equipment
+
+- All Sybils of one machine had the same ports, so running Sybils had never worked across machines.
+- That machine's failure did not reach the others, and each later barrier waited for it again. The first attempt cost 10 minutes and measured nothing.
