@@ -56,7 +56,7 @@ for silence, refusals or the budget. A part that no holder delivers becomes an o
 The first rule admitted reservations of 3 times the measured rate. Its reservations used the measured round trip, which includes the queue that they cause, and
 a small request on a new connection reserved almost nothing. Both admitted more requests when the link was already full.
 
-Quiet, three seeds, at fcf2a473 on the branch `bulk-sweep`. The gains are those of a server, and of the link without and with delay.
+Quiet, three seeds, at a commit on a branch that was not kept, so the code of the rejected options is lost. The gains are those of a server, and of the link without and with delay.
 
 | Gains | `mixed`, `eu` | `large`, `asia` | `chunks`, `eu` |
 |---|---|---|---|
