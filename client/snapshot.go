@@ -11,7 +11,7 @@ import (
 
 // Snapshot is a read-only file system with one directory of the archive in one epoch. It is safe for concurrent use.
 //
-// An error matches [fs.ErrNotExist] only if the epoch provably lacks the path, and never for a file that is retired
+// An error matches [fs.ErrNotExist] only if the epoch provably lacks the path, and never for a file or directory that is retired
 // or unavailable. The Sys method of an [fs.FileInfo] returns its [File]. Open files implement [io.ReaderAt], [io.Seeker]
 // and [io.WriterTo]. They are read through a [Cache], which fetches ahead of sequential reads.
 type Snapshot struct{ files snapshot.Snapshot }

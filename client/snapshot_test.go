@@ -107,8 +107,8 @@ func TestLargeSnapshotFileIsReadInAnyOrder(t *testing.T) {
 func TestRetiredOrUnavailableSnapshotFileIsNotAbsent(t *testing.T) {
 	t.Parallel()
 	mesh := apitest.Start(t, 1)
-	mesh.Publish(map[string][]byte{"earlier": {1}, "later": {2}, "kept": {3}})
-	mesh.Source.Retire("gone", "earlier")
+	mesh.Publish(map[string][]byte{"earlier": {1}, "later": {2}, "kept": {3}, "directory/deep/file": {5}})
+	mesh.Source.Retire("gone", "earlier", "directory/deep/file")
 	epoch := mesh.Publish(map[string][]byte{"other": {4}})
 	mesh.Source.Retire("gone", "later")
 	snapshot := openSnapshot(t, mesh, client.SnapshotOptions{Epoch: epoch})
@@ -120,6 +120,7 @@ func TestRetiredOrUnavailableSnapshotFileIsNotAbsent(t *testing.T) {
 	}
 	checkError(snapshot, "earlier", client.ErrRetired)
 	checkError(snapshot, "later", client.ErrRetired)
+	checkError(snapshot, "directory", client.ErrRetired)
 	mesh.Servers[0].IsIsolated.Store(true)
 	checkError(openSnapshot(t, mesh, client.SnapshotOptions{}), "absent", client.ErrUnconfirmed)
 	mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {

@@ -12,7 +12,7 @@ import (
 )
 
 func addDataSetsFlag(flags *pflag.FlagSet, dataSets *[]dataset.Specification, usage string) {
-	flags.Func("data-sets", usage+", as a `LIST` of large, mixed, chunks and million, each with an optional :SCALE", func(list string) error {
+	flags.Func("data-sets", usage+", as a `LIST` of large, mixed, chunks, flat and million, each with an optional :SCALE", func(list string) error {
 		*dataSets = nil
 		for text := range strings.SplitSeq(list, ",") {
 			*dataSets = append(*dataSets, dataset.Specification(text))

@@ -92,7 +92,8 @@ func (f *selectionFlags) locate(ctx context.Context, archive *client.Client, pat
 	found.epoch = snapshot.Epoch()
 	if f.selector != nil {
 		f.selector.ExplainMiss = func(listedPath string) error {
-			return found.epoch.ConvertMiss(explainMiss(ctx, archive, strings.TrimPrefix(found.directory+"/"+listedPath, "/"), found.epoch.Number))
+			_, err := snapshot.Stat(listedPath)
+			return errors.Unwrap(err) // Without the *fs.PathError, which repeats listedPath.
 		}
 	}
 	files, stop, isEmpty, err := peekFirst(f.selector.Walk(ctx, snapshot.Walk, found.directory))
@@ -117,24 +118,6 @@ func (f *selectionFlags) locate(ctx context.Context, archive *client.Client, pat
 		found.files = listFiles(file)
 	}
 	return found, found.epoch.ConvertMiss(err)
-}
-
-// explainMiss returns why epoch has no file at path or under it: the retirement of such a file, or else that none is found.
-// A deleted path counts as not found, whatever became of its versions.
-func explainMiss(ctx context.Context, archive *client.Client, path string, epoch uint64) error {
-	_, missErr := archive.Resolve(ctx, escapePath(path), epoch)
-	if !errors.Is(missErr, client.ErrNotFound) {
-		return missErr
-	}
-	for version, err := range archive.Versions(ctx, path, true) {
-		if err == nil && version.SupersededEpoch == 0 && version.RetiredEpoch != 0 && version.RetiredEpoch <= epoch {
-			_, err = archive.Resolve(ctx, version.Path, epoch)
-		}
-		if err != nil && !errors.Is(err, client.ErrNotFound) {
-			return err
-		}
-	}
-	return missErr
 }
 
 // run calls visit with the files at pathArgument, or prints their totals for --dry-run. It then reports what has selected nothing.

@@ -97,6 +97,26 @@ func HasRetiredFiles(ctx context.Context, c *session.Client, directory string, e
 	return isFound, err
 }
 
+// CheckRetiredDirectory returns a [*model.RetiredError] if a path under directory, which has no file in epoch, is retired in it.
+// A deleted path does not count, whatever became of its versions.
+func CheckRetiredDirectory(ctx context.Context, c *session.Client, directory string, epoch uint64) error {
+	var last manifest.Entry // The version that a lookup of its path in epoch finds, once the scan has passed that path.
+	query := protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(directory), ChangedOnly: true}}
+	err := scanFromCache(ctx, c, query, func(entry manifest.Entry) bool {
+		if entry.Path != last.Path && last.AvailabilityAt(epoch) == manifest.Retired {
+			return false
+		}
+		if entry.AddedEpoch <= epoch {
+			last = entry
+		}
+		return true
+	})
+	if err == nil && last.AvailabilityAt(epoch) == manifest.Retired {
+		return &model.RetiredError{File: NewFile(last)}
+	}
+	return err
+}
+
 // CheckEmptyDirectory returns the error of a directory without a file in epoch. Only the root of a confirmed epoch has none.
 func CheckEmptyDirectory(directory string, epoch model.Epoch) error {
 	if directory == "" && !epoch.IsUnconfirmed {

@@ -4,6 +4,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -179,8 +180,8 @@ func (s Snapshot) describePath(name string) (*fileInfo, error) {
 	}
 	// A directory may have taken the path of a retired file.
 	err = listing.ScanDirectory(s.Context, s.client, s.Epoch, listing.Directory{Path: archivePath}, func(model.Child) bool { return false })
-	if errors.Is(err, model.ErrNotFound) && fileErr != nil {
-		err = fileErr
+	if errors.Is(err, model.ErrNotFound) {
+		err = cmp.Or(listing.CheckRetiredDirectory(s.Context, s.client, archivePath, s.Epoch.Number), fileErr, err)
 	}
 	return info, err
 }

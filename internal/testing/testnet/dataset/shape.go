@@ -31,6 +31,7 @@ var shapes = map[string]shape{
 	"large":   {1, 1 << 30, 0, formatSubjectPath},
 	"mixed":   {2900, 650e6, 2, formatSubjectPath},
 	"chunks":  {37_000, 366e6, 0.5, formatChunkPath},
+	"flat":    {12_000, 12e6, 0.5, strconv.Itoa},
 	"million": {1e6, 25e9, 0.5, formatChunkPath},
 }
 

@@ -1,0 +1,79 @@
+package mount
+
+import (
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// node is a file or a directory that the kernel knows.
+type node struct {
+	// name is that in the snapshot, where "." is the root.
+	name               string
+	isDirectory        bool
+	size, modifiedUnix int64
+}
+
+// nodeTable holds the nodes that the kernel has looked up and not yet forgotten. It is safe for concurrent use.
+//
+// A node's ID is also its inode number. IDs increase in the order of a listing, because cp and find visit
+// files by inode number, and the read-ahead would take any other order for random access.
+type nodeTable struct {
+	mutex    sync.RWMutex
+	lastID   uint64
+	byID     map[uint64]*nodeRecord
+	idByName map[string]uint64
+}
+
+type nodeRecord struct {
+	node
+	lookupCount uint64
+}
+
+// newNodeTable returns a table with the root.
+func newNodeTable() *nodeTable {
+	t := &nodeTable{lastID: fuse.FUSE_ROOT_ID - 1, byID: map[uint64]*nodeRecord{}, idByName: map[string]uint64{}}
+	t.add(node{name: ".", isDirectory: true})
+	return t
+}
+
+// add counts one lookup of added, and returns its ID. No ID is used again.
+func (t *nodeTable) add(added node) (nodeID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if nodeID = t.idByName[added.name]; nodeID == 0 {
+		t.lastID++
+		nodeID = t.lastID
+		t.idByName[added.name], t.byID[nodeID] = nodeID, &nodeRecord{node: added}
+	}
+	t.byID[nodeID].lookupCount++
+	return nodeID
+}
+
+// get returns a node that the kernel knows. The caller must not modify it.
+func (t *nodeTable) get(nodeID uint64) *node {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return &t.byID[nodeID].node
+}
+
+// findID returns 0 unless the kernel knows name.
+func (t *nodeTable) findID(name string) (nodeID uint64) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.idByName[name]
+}
+
+// forget undoes lookupCount calls of add.
+func (t *nodeTable) forget(nodeID, lookupCount uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch record := t.byID[nodeID]; {
+	case record == nil || nodeID == fuse.FUSE_ROOT_ID: // The library has a node of its own.
+	case record.lookupCount > lookupCount:
+		record.lookupCount -= lookupCount
+	default:
+		delete(t.byID, nodeID)
+		delete(t.idByName, record.name)
+	}
+}
