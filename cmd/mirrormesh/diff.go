@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,21 +26,20 @@ func newDiffCommand(global *globalOptions) *cobra.Command {
 
 Each line starts with "added", "deleted", "retired" or "replaced". Lines with "retired-version" follow
 for the other versions that were retired after N and up to M. Epoch 0 is the empty archive.
+N and M may be tags of DIRECTORY. A whole number is always an epoch.
 Standard error names the publishers, and --json names the publisher of each path.`,
 		Example: `  mirrormesh diff 1200 1450
-  mirrormesh diff 1200 1450 surveys --json`,
+  mirrormesh diff v1.0 v1.1 surveys --json`,
 		Args: cobra.RangeArgs(2, 3),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var epochs [2]uint64
-			for index := range epochs {
-				var err error
-				epochs[index], err = strconv.ParseUint(arguments[index], 10, 64)
-				if err != nil {
-					return newUsageError("epoch %q must be a whole number", arguments[index])
-				}
-			}
-			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
+			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) (err error) {
 				directory := strings.Join(arguments[2:], "")
+				var epochs [2]uint64
+				for index := range epochs {
+					if epochs[index], err = resolveVersion(command.Context(), archive, directory, arguments[index]); err != nil {
+						return err
+					}
+				}
 				if directory != "" && isOnlyFile(command.Context(), archive, directory, epochs) {
 					return newUsageError("%q is a file, but diff compares a directory; name its parent", directory)
 				}
@@ -49,6 +50,22 @@ Standard error names the publishers, and --json names the publisher of each path
 			})
 		},
 	}
+}
+
+// resolveVersion returns the epoch that text names, as a number or as a tag of directory.
+func resolveVersion(ctx context.Context, archive *client.Client, directory, text string) (uint64, error) {
+	epoch, err := strconv.ParseUint(text, 10, 64)
+	if err == nil {
+		return epoch, nil
+	}
+	snapshot, err := archive.OpenSnapshot(ctx, client.SnapshotOptions{Directory: unescapePath(directory), Tag: text})
+	if text == "" || errors.Is(err, client.ErrNotFound) {
+		return 0, newUsageError("version %q must be a whole number, or a tag of the directory %q", text, cmp.Or(directory, "/"))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return snapshot.Epoch().Number, nil
 }
 
 func printDiff(command *cobra.Command, global *globalOptions, archive *client.Client, directory string, fromEpoch, toEpoch uint64) error {

@@ -118,6 +118,12 @@ func (o *getOptions) applyCitation(command *cobra.Command, argument string) (cit
 			err = newUsageError("--epoch=%d differs from epoch=%d of the URL", flagEpoch, o.selection.epoch)
 		}
 	}
+	for _, tag := range cited.tags {
+		if o.selection.tag != "" && o.selection.tag != tag {
+			return cited, newUsageError("--tag=%q differs from tag=%q of the URL", o.selection.tag, tag)
+		}
+		err = cmp.Or(err, withExitCode(exitUsage, command.Flags().Set("tag", tag)))
+	}
 	return cited, err
 }
 

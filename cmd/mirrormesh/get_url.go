@@ -20,8 +20,9 @@ type citation struct {
 	// location is the host and the prefix of a URL that names a path, and otherwise "".
 	location  string
 	reference string
-	// epochText is "" for the newest epoch.
+	// epochText and tags are empty for the newest epoch.
 	epochText   string
+	tags        []string
 	isDirectory bool
 }
 
@@ -40,7 +41,8 @@ func parseCitation(text string) (citation, error) {
 	if match == nil {
 		return citation{}, newUsageError("url=%q must end in /epochs/N/files/PATH, /files/PATH, /blake3/HEX or /sha256/HEX", text)
 	}
-	cited := citation{reference: match[3], epochText: parsed.Query().Get("epoch")}
+	query, _ := url.ParseQuery(strings.ReplaceAll(parsed.RawQuery, "+", "%2B")) // As on the servers, a plus sign is part of a tag.
+	cited := citation{reference: match[3], epochText: query.Get("epoch"), tags: query["tag"]}
 	if match[2] != "" {
 		cited.epochText = match[2]
 	}
@@ -70,6 +72,9 @@ func (c citation) checkArchive(ctx context.Context, archive *client.Client) erro
 	arguments := fmt.Sprintf("%q", cmp.Or(c.reference, "/"))
 	if c.epochText != "" {
 		arguments += " with --epoch=" + c.epochText
+	}
+	for _, tag := range c.tags {
+		arguments += " with --tag=" + tag
 	}
 	return newUsageError("%q is neither the address nor a server of the archive %q. If the URL is of this archive, get %s", c.location, archive.ArchiveName(), arguments)
 }

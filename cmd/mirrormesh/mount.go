@@ -53,9 +53,8 @@ A file that is retired, or that no mirror sends, gives an I/O error. The cause i
 			})
 		},
 	}
-	addEpochFlag(command, &version.Epoch)
+	addVersionFlags(command, &version.Epoch, &version.Tag)
 	flags := command.Flags()
-	flags.StringVar(&version.Tag, "tag", "", "use the version that has the tag `NAME`")
 	flags.BoolVar(&config.AllowsOtherUsers, "allow-other", false, "let every user of this machine read the mount; without root, /etc/fuse.conf needs user_allow_other")
 	flags.DurationVar(&config.OutageTimeout, "outage-timeout", time.Minute, "how long a request is repeated while no mirror answers, before its I/O error")
 	return command

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 )
 
 const (
@@ -50,6 +51,20 @@ func addEpochFlag(command *cobra.Command, epoch *uint64) {
 			return errors.New("an epoch is a whole number from 1")
 		}
 		return nil
+	})
+}
+
+// addVersionFlags adds --epoch and --tag.
+func addVersionFlags(command *cobra.Command, epoch *uint64, tag *string) {
+	addEpochFlag(command, epoch)
+	addTagFlag(command, tag, "use the version that has the tag `NAME`")
+}
+
+// addTagFlag adds --tag. It rejects "", which in the library selects the newest epoch.
+func addTagFlag(command *cobra.Command, tag *string, usage string) {
+	command.Flags().Func("tag", usage, func(name string) error {
+		*tag = name
+		return changeset.Tag{Name: name}.Validate()
 	})
 }
 

@@ -61,7 +61,7 @@ type publishFlags struct {
 	replace, delete, keepExtra, restore        bool
 	isBag, skipSpecial, isIncremental          bool
 	allowPurged, allowPrivateKeys, rehash      bool
-	urlList                                    string
+	urlList, tag                               string
 	isAnonymous                                bool
 	temporarySpace                             config.ByteSize
 	filter                                     source.Filter
@@ -100,6 +100,7 @@ SOURCE may be s3://BUCKET/PREFIX, which is read with your AWS configuration. --u
 	}
 	flags.register(command)
 	command.Flags().StringVar(&flags.archivePath, "as", "", "the `PATH` of the file or directory in the archive; / is the root")
+	addTagFlag(command, &flags.tag, "give the saved version of the directory the permanent `NAME`")
 	command.Flags().BoolVar(&flags.replace, "replace", false, "replace paths that exist with other content")
 	command.Flags().BoolVar(&flags.delete, "delete", false, "delete the paths under PATH that SOURCE lacks")
 	command.Flags().BoolVar(&flags.keepExtra, "keep-extra", false, "keep the paths under PATH that SOURCE lacks")
@@ -184,6 +185,14 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 		options.CheckSource = tree.CheckUnchanged
 	}
 	files := listSourceFiles(ctx, tree, sourcePath, flags.archivePath)
+	if flags.tag != "" {
+		if tree.IsSingleFile {
+			return newUsageError("--tag=%q names a version of a directory, but %s is one file; run 'mirrormesh tag' on its directory afterwards", flags.tag, sourcePath)
+		}
+		if err := checkTagIsFree(ctx, archive, publisher, flags, files, flags.newOptions(tree)); err != nil {
+			return err
+		}
+	}
 	meter := startProgress(command.ErrOrStderr(), "stored")
 	meter.AddTotal(tree.FileCount, tree.ByteCount)
 	options.OnProgress = func(fileCount int, byteCount int64) { meter.AddDone(int64(fileCount), byteCount) }
@@ -197,6 +206,11 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 			return fmt.Errorf("the files are saved, but may differ from the source; repeat the command: %w", err)
 		}
 	}
+	if flags.tag != "" && !flags.dryRun {
+		if _, err := publisher.CreateTag(ctx, flags.archivePath, flags.tag, result.Epoch.Number); err != nil {
+			return fmt.Errorf("the files are saved in epoch %d, but the tag was not created: %w", result.Epoch.Number, err)
+		}
+	}
 	if flags.certificateFile != "" && !flags.dryRun {
 		if err := writeSaveCertificate(ctx, archive, log.ListFiles(false), result.Epoch.Number, flags.certificateFile); err != nil {
 			return fmt.Errorf("the files are saved, but the certificate was not written; repeat the command: %w", err)
@@ -206,10 +220,20 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if tree.IsSingleFile {
 		files(func(file client.SourceFile, _ error) bool { publishedPath = file.Path; return false })
 	}
-	return printPublication(command, global, result, &log, publishedPath, flags.dryRun, tree.ByteCount)
+	return printPublication(command, global, publication{result, publishedPath, flags.tag, flags.dryRun, tree.ByteCount}, &log)
 }
 
-func printPublication(command *cobra.Command, global *globalOptions, result client.PublishResult, log *outcomes.Log, publishedPath string, isDryRun bool, byteCount int64) error {
+// publication is the outcome of publish or revert.
+type publication struct {
+	client.PublishResult
+	// path is a file, or a result of formatDirectoryPrefix.
+	path, tag string
+	isDryRun  bool
+	byteCount int64
+}
+
+func printPublication(command *cobra.Command, global *globalOptions, result publication, log *outcomes.Log) error {
+	isDryRun, byteCount := result.isDryRun, result.byteCount
 	summary := map[string]any{
 		"epoch": result.Epoch.Number, "manifest_root": result.Epoch.ManifestRoot, "dry_run": isDryRun,
 		"file_count": result.AddedCount + result.ReplacedCount + result.UnchangedCount, "byte_count": byteCount, "files": textfile.List[client.PublishedFile](log.ListFiles(false)), "restored_count": result.RestoredCount,
@@ -225,7 +249,10 @@ func printPublication(command *cobra.Command, global *globalOptions, result clie
 		summary["room"] = result.Room
 	}
 	if !isDryRun {
-		summary["url"] = result.BaseURL + (&url.URL{Path: publishedPath}).EscapedPath()
+		summary["url"] = result.BaseURL + (&url.URL{Path: result.path}).EscapedPath()
+	}
+	if result.tag != "" {
+		summary["tag"], epochLine = result.tag, epochLine+"\nTag: "+result.tag
 	}
 	if global.json {
 		return textfile.WriteJSON(command.OutOrStdout(), summary)

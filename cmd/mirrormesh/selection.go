@@ -31,9 +31,8 @@ type selectionFlags struct {
 
 // addTo adds the flags, and --dry-run if it has a description.
 func (f *selectionFlags) addTo(command *cobra.Command, dryRunUsage string) {
-	addEpochFlag(command, &f.epoch)
+	addVersionFlags(command, &f.epoch, &f.tag)
 	flags := command.Flags()
-	flags.StringVar(&f.tag, "tag", "", "use the version that has the tag `NAME`")
 	flags.StringArrayVar(&f.options.Includes, "include", nil, "take only the files that match a `PATTERN`, such as '*.csv' or 'sub-0?/anat' (repeatable)")
 	flags.StringArrayVar(&f.options.Excludes, "exclude", nil, "leave out the files that match `PATTERN` (repeatable)")
 	flags.StringVar(&f.filesFrom, "files-from", "", "take only the files and directories that `LIST` names, one on each line; - is standard input")

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"io"
+	"iter"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -48,7 +52,7 @@ func newTagCommand(global *globalOptions) *cobra.Command {
 func newTagsCommand(global *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use: "tags DIRECTORY", Short: "List the tags of a directory", Args: cobra.ExactArgs(1),
-		Long:              "List the tags of a directory. Each line has a name, its epoch and its publisher. Pass the epoch to get --epoch.",
+		Long:              "List the tags of a directory. Each line has a name, its epoch and its publisher. Pass the name to --tag.",
 		Example:           "  mirrormesh tags surveys/2026",
 		ValidArgsFunction: global.completeArchivePath,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -69,4 +73,19 @@ func newTagsCommand(global *globalOptions) *cobra.Command {
 			})
 		},
 	}
+}
+
+// checkTagIsFree refuses, before anything changes, a publish whose tag exists. A repetition that changes no file passes.
+func checkTagIsFree(ctx context.Context, archive *client.Client, publisher *client.Publisher, flags publishFlags, files iter.Seq2[client.SourceFile, error], options client.PublishOptions) error {
+	tags, err := archive.ListTags(ctx, flags.archivePath)
+	index := slices.IndexFunc(tags, func(tag client.Tag) bool { return tag.Name == flags.tag })
+	if err != nil || index < 0 {
+		return err
+	}
+	options.DryRun = true
+	plan, err := publisher.PublishSorted(ctx, files, options)
+	if err == nil && plan.AddedCount+plan.ReplacedCount+plan.DeletedCount > 0 {
+		return fmt.Errorf("%w: tag %q already names epoch %d, and a tag never changes; nothing was saved", client.ErrConflict, flags.tag, tags[index].Epoch)
+	}
+	return err
 }

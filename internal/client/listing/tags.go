@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
@@ -90,16 +89,12 @@ func FindTagEpoch(ctx context.Context, c *session.Client, directory, name string
 		return 0, fmt.Errorf("%w: %w", model.ErrInvalidArgument, err)
 	}
 	newest, err := c.FindNewestEpoch(ctx)
-	for owner := directory; err == nil; owner = owner[:max(strings.LastIndexByte(owner, '/'), 0)] {
-		var row manifest.Row
-		switch row, err = FindRow(ctx, c, changeset.FormatTagPrefix(owner)+name); {
-		case err != nil:
-		case row.Epoch != 0:
-			tag, _, err := changeset.ParseTag(row)
-			return tag.Epoch, err
-		case owner == "" || newest.IsUnconfirmed: // A later epoch may have a nearer tag.
-			err = newest.ConvertMiss(fmt.Errorf("tag %q of directory %q: %w in epoch %d", name, directory, model.ErrNotFound, newest.Number))
-		}
+	if err != nil {
+		return 0, err
 	}
-	return 0, err
+	epoch, err := changeset.FindTagEpoch(directory, name, !newest.IsUnconfirmed, func(key string) (manifest.Row, error) { return FindRow(ctx, c, key) })
+	if err == nil && epoch == 0 {
+		err = newest.ConvertMiss(fmt.Errorf("tag %q of directory %q: %w in epoch %d", name, directory, model.ErrNotFound, newest.Number))
+	}
+	return epoch, err
 }

@@ -50,6 +50,22 @@ func ParseTag(row manifest.Row) (_ Tag, publisherNumber uint16, _ error) {
 	return Tag{directory, name, value.Epoch}, value.PublisherNumber, err
 }
 
+// FindTagEpoch returns the epoch of the tag name of path, or of the nearest directory above it that has one, or 0.
+// getRow returns the zero Row for an absent key. Unless isNewest is set, only a tag of path itself counts, since a
+// later table may have a nearer one.
+func FindTagEpoch(path, name string, isNewest bool, getRow func(key string) (manifest.Row, error)) (uint64, error) {
+	for ; ; path = path[:max(strings.LastIndexByte(path, '/'), 0)] {
+		row, err := getRow(FormatTagPrefix(path) + name)
+		if err == nil && row.Epoch != 0 {
+			tag, _, err := ParseTag(row)
+			return tag.Epoch, err
+		}
+		if err != nil || path == "" || !isNewest {
+			return 0, err
+		}
+	}
+}
+
 // ListTags returns the tags of every directory that table has gained after afterEpoch.
 func ListTags(table manifest.Table, afterEpoch uint64) (tags []Tag, parseErr error) {
 	err := table.ScanChanged(tagRowPrefix, "", afterEpoch, func(row manifest.Row) bool {

@@ -48,6 +48,8 @@ type Config struct {
 	plain.Redirects
 	// PublicURL supplies the path prefix that is removed from a request if a proxy has left it in.
 	PublicURL string
+	// FindTag is required by a request with ?tag=NAME.
+	FindTag lookup.TagFinder
 	// Bandwidth paces the responses, and Serve runs it. The default has no rate.
 	Bandwidth *bandwidth.Limiter
 	// Tokens, if set, gives audits, repairs and saves their reserved bandwidth.
@@ -102,7 +104,7 @@ func New(config Config) (*Gateway, error) {
 		return s3.ServeService(r, strings.TrimPrefix(path, pathPrefix))
 	})
 	g.Server = httpserver.New(httpserver.Config{
-		Routes: listRoutes(g.Objects, files), Fallback: config.Fallback, PathPrefix: pathPrefix,
+		Routes: listRoutes(g.Objects, files, config.FindTag), Fallback: config.Fallback, PathPrefix: pathPrefix,
 		FindOtherRoute: func(r *httpserver.Request) *httpserver.Route {
 			if plain.NewRequest(r).IsS3Client {
 				return &serviceRoute
@@ -116,19 +118,19 @@ func New(config Config) (*Gateway, error) {
 	return g, nil
 }
 
-func listRoutes(verifying *objects.Handler, files *plain.Files) []httpserver.Route {
+func listRoutes(verifying *objects.Handler, files *plain.Files, findTag lookup.TagFinder) []httpserver.Route {
 	listings := listing.New(files.Catalog)
 	paths := &pathRouter{files: files, listings: listings, s3: &s3.Handler{Files: files, Listings: listings}, zips: zipstream.New(files.Catalog, files.Reader, files.Selector)}
-	root := newPlainRoute("/files", paths.serveLatestRoot)
+	root := newPlainRoute("/files", addTagRedirect(findTag, paths.serveLatestRoot))
 	root.IsExact = true
 	return []httpserver.Route{
 		{Prefix: download.ObjectsRoute, Handle: verifying.ServeObject, AdmitsItself: true}, // Its token has to be verified first.
 		{Prefix: download.BatchRoute, Handle: verifying.ServeBatch, AdmitsItself: true, IsExact: true},
 		{Prefix: protocol.SmallQueryRoute, Handle: verifying.ServeQuery},
-		newPlainRoute("/files/", paths.serveLatestPath),
+		newPlainRoute("/files/", addTagRedirect(findTag, paths.serveLatestPath)),
 		newPlainRoute("/blake3/", func(r *plain.Request, rest string) error { return files.ServeHash(r, lookup.ByBLAKE3, rest) }),
 		newPlainRoute("/sha256/", func(r *plain.Request, rest string) error { return files.ServeHash(r, lookup.BySHA256, rest) }),
-		newPlainRoute("/metalink/", metalink.New(files.Catalog, files.Reader).Serve),
+		newPlainRoute("/metalink/", addTagRedirect(findTag, metalink.New(files.Catalog, files.Reader).Serve)),
 		newPlainRoute("/epochs/", paths.servePinnedPath),
 		newPlainRoute(plain.VersionRoute, paths.serveVersionRoute),
 		root,

@@ -301,7 +301,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: s.catalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
 		},
-		Bandwidth: s.bandwidth,
+		Bandwidth: s.bandwidth, FindTag: catalog.NewLedgerTagFinder(s.catalog),
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+)
+
+// NewLedgerTagFinder finds tags in a server's own ledger.
+func NewLedgerTagFinder(l *Ledger) lookup.TagFinder {
+	return func(ctx context.Context, path, name string) (uint64, error) {
+		confirmedEpoch, isConfirmed, err := l.ConfirmEpoch(ctx)
+		if err != nil {
+			return 0, err
+		}
+		state := l.Ledger.Current()
+		isConfirmed = isConfirmed && state.Header.Epoch >= confirmedEpoch
+		epoch, err := changeset.FindTagEpoch(path, name, isConfirmed, func(key string) (manifest.Row, error) {
+			row, _, err := state.Table.Get(key)
+			return row, err
+		})
+		if err != nil || epoch != 0 {
+			return epoch, err
+		}
+		err = fmt.Errorf("tag=%q of path=%q: %w", name, path, lookup.ErrNotFound)
+		if !isConfirmed {
+			err = lookup.ConvertUnconfirmedNotFound(err, lookup.LatestEpoch, state.Header.Epoch)
+		}
+		return 0, err
+	}
+}
+
+// NewClientTagFinder finds tags with proofs from the servers.
+func NewClientTagFinder(archive *client.Client) lookup.TagFinder {
+	return func(ctx context.Context, path, name string) (uint64, error) {
+		snapshot, err := archive.OpenSnapshot(ctx, client.SnapshotOptions{Directory: path, Tag: name})
+		if err != nil {
+			return 0, translateError(err)
+		}
+		return snapshot.Epoch().Number, nil
+	}
+}

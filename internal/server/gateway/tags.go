@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
+)
+
+// addTagRedirect returns handle for a route that takes ?epoch=N. It redirects ?tag=NAME to that form, so that the links
+// of a listing and a resumed download stay in the tag's epoch.
+func addTagRedirect(findTag lookup.TagFinder, handle func(r *plain.Request, rawPath string) error) func(*plain.Request, string) error {
+	return func(r *plain.Request, rawPath string) error {
+		if r.RawQuery == "" {
+			return handle(r, rawPath)
+		}
+		// A tag may have a plus sign, and no space.
+		query, _ := url.ParseQuery(strings.ReplaceAll(r.RawQuery, "+", "%2B")) // A malformed parameter is left out.
+		if !query.Has("tag") {
+			return handle(r, rawPath)
+		}
+		path, err := plain.CleanPath(rawPath)
+		if err != nil {
+			return err
+		}
+		if err := (changeset.Tag{Directory: path, Name: query.Get("tag")}).Validate(); err != nil {
+			return httpserver.NewStatusError(http.StatusBadRequest, "%v", err)
+		}
+		if query.Has("epoch") || len(query["tag"]) > 1 {
+			return httpserver.NewStatusError(http.StatusBadRequest, "tag=%.120q and epoch=%.120q must name one version", query["tag"], query["epoch"])
+		}
+		epoch, err := findTag(r.Context, path, query.Get("tag"))
+		if err != nil {
+			return err
+		}
+		query.Del("tag")
+		query.Set("epoch", strconv.FormatUint(epoch, 10))
+		location := "?" + query.Encode() // It keeps the URL that the client used in front of a proxy.
+		r.AddHeader("Location", location)
+		r.WriteText(http.StatusFound, location)
+		return nil
+	}
+}
