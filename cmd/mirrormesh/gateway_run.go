@@ -57,7 +57,7 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 	routes.Handle("/", statusrelay.New(serverURLs))
 	settings := gateway.Config{
 		Config:   verified.Config{Catalog: catalog.NewClient(archive, cache), Cache: configureResponseFiles(), Logger: logger, Metrics: p.metrics},
-		Fallback: routes, TLS: certificates.TLS, TrustedProxies: trustedProxies,
+		Fallback: routes, TLS: certificates.TLS, TrustedProxies: trustedProxies, FindTag: catalog.NewClientTagFinder(archive),
 	}
 	if options.redirects {
 		regions, err := redirect.LoadRegionMap(options.regionMapFile, options.geoIPFile, options.region)

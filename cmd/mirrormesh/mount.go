@@ -22,6 +22,7 @@ const retirementPollInterval = 10 * time.Second
 
 func newMountCommand(global *globalOptions) *cobra.Command {
 	var version client.SnapshotOptions
+	var size cacheSize
 	config := mount.Config{PollInterval: retirementPollInterval}
 	command := &cobra.Command{
 		Use:   "mount [PATH] MOUNTPOINT",
@@ -47,13 +48,17 @@ A file that is retired, or that no mirror sends, gives an I/O error. The cause i
 				return err
 			}
 			surviveClosedLog()
-			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
+			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) (err error) {
+				if config.Cache, err = openCache(archive, size, command.ErrOrStderr()); err != nil {
+					return err
+				}
 				config.Archive, config.Directory = archive, version.Directory
 				return runMount(command, global, version, config)
 			})
 		},
 	}
 	addVersionFlags(command, &version.Epoch, &version.Tag)
+	addCacheFlag(command, &size)
 	flags := command.Flags()
 	flags.BoolVar(&config.AllowsOtherUsers, "allow-other", false, "let every user of this machine read the mount; without root, /etc/fuse.conf needs user_allow_other")
 	flags.DurationVar(&config.OutageTimeout, "outage-timeout", time.Minute, "how long a request is repeated while no mirror answers, before its I/O error")
@@ -67,7 +72,7 @@ func runMount(command *cobra.Command, global *globalOptions, version client.Snap
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		defer stop()
 	}
-	if config.Snapshot, err = config.Archive.OpenSnapshot(ctx, version); err != nil {
+	if config.Snapshot, err = config.Cache.OpenSnapshot(ctx, version); err != nil {
 		return err
 	}
 	epoch := config.Snapshot.Epoch()

@@ -65,11 +65,21 @@ class _DefaultSelection(dict[str, Any]):
         return False
 
 
+def _find_tag_epoch(session: Session, tag: str) -> int:
+    directory, _, name = tag.rpartition("/")
+    if not name:
+        raise ValueError(f"tag={tag!r} must be DIRECTORY/NAME")
+    with closing(session.send_request(operation="find_tag", path=directory.lstrip("/"), tag=name)) as response:
+        [tagged] = response.read_records()
+    return int(tagged["epoch"])
+
+
 class MirrorMeshFileSystem(AbstractFileSystem):
     """One epoch of an archive. Copies of it, in any process, read the same epoch.
 
     archive is the path of the archive file, by default $MIRRORMESH_ARCHIVE. epoch is by default
-    the newest one at construction. server is the URL of the first server to contact.
+    the newest one at construction, or that of tag, which is DIRECTORY/NAME.
+    server is the URL of the first server to contact.
     _selection is internal: it receives the archive ID and the epoch, and supplies them to copies.
     """
 
@@ -82,6 +92,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         epoch: int | None = None,
         server: str | None = None,
         _selection: dict[str, Any] | None = None,
+        tag: str | None = None,
         **kwargs: Any,
     ) -> None:
         super().__init__(**kwargs)
@@ -96,7 +107,11 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         selection = {} if _selection is None else _selection
         self._session = Session(self._flags, selection.get("archive_id"))
         self._is_unconfirmed = bool(selection.get("unconfirmed"))  # If set, a missing path is "unavailable".
+        if tag is not None and epoch is not None:
+            raise ValueError(f"tag={tag!r} and epoch={epoch} both name a version; pass only one")
         epoch = selection.get("epoch") if epoch is None else epoch
+        if tag is not None and epoch is None:
+            epoch = _find_tag_epoch(self._session, tag)
         self._epoch = self._find_newest_epoch() if epoch is None else int(epoch)
         if self._epoch < 1:
             raise ValueError(f"epoch={self._epoch} must be at least 1")
@@ -129,7 +144,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         fsspec reuses an outer file system that has equal options, so those of a chained URL name the epoch at once.
         """
         selection = _DefaultSelection()
-        options = get_chained_options(sys._getframe(1), cls.protocol, ("archive", "epoch", "server"))
+        options = get_chained_options(sys._getframe(1), cls.protocol, ("archive", "epoch", "server", "tag"))
         if options is not None and "_selection" not in options:
             cls(**options, _selection=selection)
         return {**(options or {}), "_selection": selection}

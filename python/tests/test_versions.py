@@ -49,6 +49,19 @@ class VersionTest(unittest.TestCase):
         self.assertEqual(first.cat_file("data/empty"), b"")
         self.assertRaisesRegex(ArchiveError, "archive_id", pickle.loads(serialized).cat_file, "data/empty")
 
+    def test_tag_selects_its_epoch(self) -> None:
+        publish_files("tagged", {"sub/file": b"first"})
+        run_publisher_command("tag", "tagged", "v1")
+        publish_files("tagged", {"sub/file": b"second"})
+        with fsspec.open("mirrormesh://tagged/sub/file", tag="tagged/v1") as file:
+            self.assertEqual(file.read(), b"first")
+        chained, _ = fsspec.url_to_fs("dir::mirrormesh://tagged", mirrormesh={"tag": "tagged/sub/v1"})
+        direct = fsspec.filesystem("mirrormesh", tag="tagged/v1")
+        self.assertEqual(pickle.loads(pickle.dumps(chained)).cat_file("sub/file"), b"first")
+        self.assertEqual(pickle.loads(pickle.dumps(direct)).cat_file("tagged/sub/file"), b"first")
+        for options in ({"tag": "v1"}, {"tag": "tagged/v2"}, {"tag": ""}, {"tag": "tagged/v1", "epoch": 1}):
+            self.assertRaisesRegex(ValueError, "tag", fsspec.filesystem, "mirrormesh", **options)
+
     def test_chained_url_keeps_its_epoch(self) -> None:
         publish_files("chained", {"file": b"first"})
         options: list[dict[str, Any]] = [{}, {"mirrormesh": {"archive": os.environ["MIRRORMESH_ARCHIVE"]}}]

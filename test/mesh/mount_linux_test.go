@@ -181,7 +181,7 @@ func TestMountUnderLoadReturnsNoWrongByteDuringFaults(t *testing.T) {
 	files := append(mesh.publish("large", 4, dataset.FixedSize(8<<20)), mesh.publish("small", 300, dataset.MixedSizes)...)
 	mesh.waitForHolders(files, mesh.policy.HolderTarget(7))
 	mountPoint := t.TempDir()
-	mesh.startMount("", mountPoint)
+	mesh.startMount("", mountPoint, "--cache", "16MiB") // It holds a third of the files.
 	ctx, stopReaders := context.WithCancel(mesh.newContext())
 	readers, ctx := errgroup.WithContext(ctx)
 	defer func() {

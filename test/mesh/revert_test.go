@@ -67,7 +67,7 @@ func TestPublishedTagSelectsItsVersionInEveryReader(t *testing.T) {
 	serverURL := mesh.State().Servers[1].PublicURL
 	mesh.requireOutput("first", "get", serverURL+"/files/store/sub/a%20b?tag=v1+x", "-o", "-")
 	mesh.requireExitCode(2, "differs", "get", serverURL+"/files/store/sub/a%20b?tag=v1+x", "--tag", "v2")
-	for _, baseURL := range []string{serverURL} {
+	for _, baseURL := range []string{serverURL, mesh.startGateway(mesh.State().Servers[0])} {
 		mesh.requireText(mesh.runCurl("--fail", "--location", baseURL+"/files/store/sub/a%20b?tag=v1+x"), "first")
 		mesh.requireText(mesh.runCurl("--fail", "--location", baseURL+"/files/store/?tag=v1%2Bx"), "?epoch="+epoch)
 		mesh.requireText(mesh.runCurl("--head", baseURL+"/metalink/store/sub/a%20b?tag=v1+x&pieces=all"), "Location: ?epoch="+epoch+"&pieces=all")

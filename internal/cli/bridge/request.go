@@ -19,6 +19,8 @@ type request struct {
 	Operation string      `json:"operation"`
 	Epoch     uint64      `json:"epoch"`
 	Path      string      `json:"path"`
+	// Tag is a tag of the directory Path.
+	Tag string `json:"tag"`
 	// IsUnconfirmed means that Epoch stands for the newest epoch, and that no server could confirm it.
 	IsUnconfirmed bool `json:"unconfirmed"`
 	// Offset and Length are those of [client.Range].
@@ -72,6 +74,16 @@ func (s Server) runRequest(ctx context.Context, r request, output responseWriter
 			return err
 		}
 		return encoder.Encode(epoch)
+	}
+	if r.Operation == "find_tag" {
+		snapshot, err := s.Archive.OpenSnapshot(ctx, client.SnapshotOptions{Directory: r.Path, Tag: r.Tag})
+		if errors.Is(err, client.ErrNotFound) { // Readers take "not found" for an absent file.
+			err = fmt.Errorf("%w: %s; name a tag as DIRECTORY/NAME", client.ErrInvalidArgument, err.Error())
+		}
+		if err != nil {
+			return err
+		}
+		return encoder.Encode(snapshot.Epoch())
 	}
 	if err := s.requireEpoch(ctx, r.Epoch); err != nil {
 		return err

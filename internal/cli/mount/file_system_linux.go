@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -69,7 +68,7 @@ func (f *fileSystem) Init(server *fuse.Server) {
 
 // runRequest repeats request while no mirror answers, and converts its error. A signal to the caller, which closes
 // interrupt, ends only that wait: programs do not expect EINTR from a disk that works.
-func (f *fileSystem) runRequest(interrupt <-chan struct{}, request func() error) fuse.Status {
+func (f *fileSystem) runRequest(interrupt <-chan struct{}, name string, request func() error) fuse.Status {
 	deadline := time.Now().Add(f.config.OutageTimeout)
 	for retryCount := 0; ; retryCount++ {
 		err := request()
@@ -78,7 +77,7 @@ func (f *fileSystem) runRequest(interrupt <-chan struct{}, request func() error)
 		}
 		if !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnconfirmed) || time.Now().After(deadline) {
 			if f.ctx.Err() == nil && f.logLimiter.Allow() {
-				f.config.Logger.Error("returning an I/O error", "error", err)
+				f.config.Logger.Error("returning an I/O error", "name", name, "error", err)
 			}
 			return fuse.EIO
 		}
@@ -96,15 +95,15 @@ func (f *fileSystem) runRequest(interrupt <-chan struct{}, request func() error)
 // Programs take any failure of stat for absence, and Zarr then returns zeros for the chunk.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, baseName string, out *fuse.EntryOut) fuse.Status {
 	name := path.Join(f.nodes.get(header.NodeId).name, baseName)
-	return f.runRequest(interrupt, func() error {
+	return f.runRequest(interrupt, name, func() error {
 		info, err := f.config.Snapshot.Stat(name)
 		switch retired, isRetired := errors.AsType[*client.RetiredError](err); {
 		case err == nil:
 			f.addEntry(newNode(name, info), out)
 		case isRetired && retired.File.Path == path.Join(f.config.Directory, name):
-			f.addEntry(node{name: name, size: max(1, retired.File.Size), modifiedUnix: retired.File.Modified.Unix()}, out)
+			f.addEntry(&node{name, retired.File}, out)
 		case isRetired:
-			f.addEntry(node{name: name, isDirectory: true}, out)
+			f.addEntry(&node{name: name}, out)
 		case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrInvalid):
 			out.SetEntryTimeout(kernelCacheTimeout) // Without a node ID, this is an ENOENT that the kernel caches.
 		default:
@@ -114,13 +113,11 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, ba
 	})
 }
 
-func newNode(name string, info fs.FileInfo) node {
-	return node{name: name, isDirectory: info.IsDir(), size: info.Size(), modifiedUnix: info.ModTime().Unix()}
-}
+func newNode(name string, info fs.FileInfo) *node { return &node{name, info.Sys().(client.File)} }
 
-func (f *fileSystem) addEntry(added node, out *fuse.EntryOut) {
+func (f *fileSystem) addEntry(added *node, out *fuse.EntryOut) {
 	out.NodeId = f.nodes.add(added)
-	out.Attr = f.buildAttributes(out.NodeId, &added)
+	out.Attr = f.buildAttributes(out.NodeId, added)
 	out.SetEntryTimeout(kernelCacheTimeout)
 	out.SetAttrTimeout(kernelCacheTimeout)
 }
@@ -128,12 +125,12 @@ func (f *fileSystem) addEntry(added node, out *fuse.EntryOut) {
 // buildAttributes gives a directory one link, which tells find that its number of subdirectories is unknown.
 // Blocks covers the size, or tar and cp would take the file for a sparse one.
 func (f *fileSystem) buildAttributes(nodeID uint64, described *node) fuse.Attr {
-	mode, modified := uint32(syscall.S_IFREG|0o444), uint64(described.modifiedUnix)
-	if described.isDirectory {
+	mode, modified, size := uint32(syscall.S_IFREG|0o444), uint64(described.file.Modified.Unix()), uint64(described.computeSize())
+	if described.isDirectory() {
 		mode, modified = syscall.S_IFDIR|0o555, uint64(f.startUnix)
 	}
 	return fuse.Attr{
-		Ino: nodeID, Mode: mode, Nlink: 1, Owner: f.owner, Size: uint64(described.size), Blocks: uint64(described.size+511) / 512,
+		Ino: nodeID, Mode: mode, Nlink: 1, Owner: f.owner, Size: size, Blocks: (size + 511) / 512,
 		Atime: modified, Mtime: modified, Ctime: modified,
 	}
 }
@@ -162,15 +159,10 @@ func (f *fileSystem) Open(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) 
 
 // Read returns all of the range or an error. The kernel would take a short result for the end of the file.
 func (f *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	file := f.nodes.get(input.NodeId)
-	buffer = buffer[:max(0, min(int64(input.Size), file.size-int64(input.Offset)))]
-	status := f.runRequest(interrupt, func() error {
-		opened, err := f.config.Snapshot.Open(file.name)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = opened.Close() }() // It is read-only.
-		_, err = opened.(io.ReaderAt).ReadAt(buffer, int64(input.Offset))
+	opened := f.nodes.get(input.NodeId)
+	buffer = buffer[:max(0, min(int64(input.Size), opened.file.Size-int64(input.Offset)))]
+	status := f.runRequest(interrupt, opened.name, func() error {
+		_, err := f.config.Cache.ReadAt(f.ctx, opened.file, buffer, int64(input.Offset))
 		return err
 	})
 	if !status.Ok() {
@@ -194,7 +186,7 @@ func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, input *fuse.ReadIn, 
 	open.mutex.Lock()
 	defer open.mutex.Unlock()
 	if !open.isListed {
-		status := f.runRequest(interrupt, func() (err error) {
+		status := f.runRequest(interrupt, name, func() (err error) {
 			open.children, err = f.config.Snapshot.ReadDir(name)
 			return err
 		})

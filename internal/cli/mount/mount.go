@@ -18,7 +18,8 @@ var ErrUnsupported = errors.New("FUSE is unavailable")
 // Config configures [Serve]. Every pointer is required.
 type Config struct {
 	Archive *client.Client
-	// Snapshot is that of Directory in Archive.
+	// Cache is of Archive, and has opened Snapshot for Directory.
+	Cache      *client.Cache
 	Snapshot   *client.Snapshot
 	Directory  string
 	MountPoint string

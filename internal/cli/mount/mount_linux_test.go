@@ -49,7 +49,9 @@ func startMount(t *testing.T, mesh *apitest.Mesh, directory string, outageTimeou
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, archive.Close()) })
 	ctx, cancel := context.WithCancel(t.Context())
-	snapshot, err := archive.OpenSnapshot(ctx, client.SnapshotOptions{Directory: directory})
+	cache, err := client.NewCache(archive, client.CacheOptions{})
+	requireNoError(t, err)
+	snapshot, err := cache.OpenSnapshot(ctx, client.SnapshotOptions{Directory: directory})
 	requireNoError(t, err)
 	mountPoint = filepath.Join(t.TempDir(), "a, b")
 	requireNoError(t, os.Mkdir(mountPoint, 0o755))
@@ -58,7 +60,7 @@ func startMount(t *testing.T, mesh *apitest.Mesh, directory string, outageTimeou
 	go func() {
 		defer close(ended)
 		serveErr = Serve(ctx, Config{
-			Archive: archive, Snapshot: snapshot, Directory: directory, MountPoint: mountPoint, OutageTimeout: outageTimeout,
+			Archive: archive, Cache: cache, Snapshot: snapshot, Directory: directory, MountPoint: mountPoint, OutageTimeout: outageTimeout,
 			PollInterval: 20 * time.Millisecond, Logger: slog.New(slog.DiscardHandler), OnMounted: func() error { close(mounted); return nil },
 		})
 	}()
@@ -284,15 +286,15 @@ func TestMissingHelperNamesItsPackage(t *testing.T) {
 
 func TestNodeLastsUntilEveryLookupIsForgotten(t *testing.T) {
 	nodes := newNodeTable()
-	nodeID := nodes.add(node{name: "name"})
-	nodes.add(node{name: "name"})
+	nodeID := nodes.add(&node{name: "name"})
+	nodes.add(&node{name: "name"})
 	for _, expected := range []uint64{nodeID, 0} {
 		nodes.forget(nodeID, 1)
 		if actual := nodes.findID("name"); actual != expected {
 			t.Errorf("nodeID=%d after forget, expected %d", actual, expected)
 		}
 	}
-	if len(nodes.byID) != 1 || nodes.add(node{name: "other"}) == nodeID {
+	if len(nodes.byID) != 1 || nodes.add(&node{name: "other"}) == nodeID {
 		t.Errorf("nodes=%v, expected only the root and then a new ID", nodes.byID)
 	}
 }

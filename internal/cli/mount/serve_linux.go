@@ -84,8 +84,8 @@ func Serve(ctx context.Context, config Config) error {
 	}
 	if err == nil {
 		watcher.Go(func() {
-			watchRetirements(ctx, config, checkedEpoch, func(name string) {
-				if nodeID := files.nodes.findID(name); nodeID != 0 {
+			watchRetirements(ctx, config, checkedEpoch, func(name string, retired client.File) {
+				if nodeID := files.nodes.markRetired(name, retired); nodeID != 0 {
 					server.InodeNotify(nodeID, 0, 0) // It fails only for an inode that the kernel has dropped.
 				}
 			})
