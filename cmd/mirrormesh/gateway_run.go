@@ -20,11 +20,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/datasets"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/statusrelay"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/redirect"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
 )
 
 const gatewayAdminHeaderTimeout = 10 * time.Second
@@ -32,6 +34,7 @@ const gatewayAdminHeaderTimeout = 10 * time.Second
 // gatewayProcess holds the parts of a running gateway.
 type gatewayProcess struct {
 	server *gateway.Gateway
+	pages  *datasets.Site
 	// selector is nil without --redirect.
 	selector *redirect.Selector
 	metrics  *prometheus.Registry
@@ -70,8 +73,15 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 		settings.Selector = p.selector
 		routes.HandleFunc("GET /archive.json", p.selector.ServeArchiveFile)
 	}
-	p.server, err = gateway.New(settings)
-	return p, err
+	if p.server, err = gateway.New(settings); err != nil {
+		return nil, err
+	}
+	webpage.RegisterAssets(routes)
+	p.pages = datasets.Register(routes, datasets.Config{
+		ArchiveName: archive.ArchiveName(), Catalog: settings.Catalog, History: catalog.NewClientHistory(archive), Reader: p.server.Reader, Logger: logger,
+		UsesTLS: certificates.TLS != nil, IndexesAtStart: options.redirects,
+	})
+	return p, nil
 }
 
 func (p *gatewayProcess) newHealthRoutes() *http.ServeMux {
@@ -142,6 +152,7 @@ func runGateway(command *cobra.Command, global *globalOptions, options *gatewayO
 		stop()
 	})()
 	group.Go(func() error { return process.server.Serve(ctx, listener) })
+	group.Go(func() error { return process.pages.Run(ctx) })
 	if adminListener != nil {
 		group.Go(func() error { return process.serveAdmin(ctx, adminListener) })
 	}

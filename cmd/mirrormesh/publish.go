@@ -193,6 +193,9 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 			return err
 		}
 	}
+	if err := warnOfDescriptions(command.ErrOrStderr(), files); err != nil {
+		return err
+	}
 	meter := startProgress(command.ErrOrStderr(), "stored")
 	meter.AddTotal(tree.FileCount, tree.ByteCount)
 	options.OnProgress = func(fileCount int, byteCount int64) { meter.AddDone(int64(fileCount), byteCount) }

@@ -3,7 +3,9 @@ package description
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -45,9 +47,40 @@ var yamlTypePattern = regexp.MustCompile(`(?s)cannot unmarshal .* into (\[\]|str
 
 var expectedYAMLTypes = map[string]string{"[]": `a list whose items start with "- "`, "string": `text; put it in quotation marks`, "": `lines of the form "key: value"`}
 
+const maxKeyCount = 100
+
+// checkKeys refuses the mappings for which the decoder would need quadratic time or memory.
+func checkKeys(node *yaml.Node) error {
+	if node.Kind == yaml.MappingNode {
+		if len(node.Content) > 2*maxKeyCount {
+			return fmt.Errorf("line %d: the mapping has %d keys, and the limit is %d", node.Line, len(node.Content)/2, maxKeyCount)
+		}
+		lines := map[string]int{}
+		for pair := range slices.Chunk(node.Content, 2) {
+			if line, isRepeated := lines[pair[0].Value]; isRepeated {
+				return fmt.Errorf("line %d: key=%.80q is also on line %d", pair[0].Line, pair[0].Value, line)
+			}
+			lines[pair[0].Value] = pair[0].Line
+		}
+	}
+	for _, child := range node.Content {
+		if err := checkKeys(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func parseCitation(text []byte) (Description, error) {
 	var file citationFile
-	err := yaml.Unmarshal(text, &file)
+	var root yaml.Node
+	err := yaml.Unmarshal(text, &root)
+	if err == nil {
+		err = checkKeys(&root)
+	}
+	if err == nil {
+		err = root.Decode(&file)
+	}
 	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
 		var problems []string
 		for _, problem := range typeError.Errors[:min(len(typeError.Errors), maxProblemCount)] {

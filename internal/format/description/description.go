@@ -68,6 +68,11 @@ func CheckSize(byteCount int64) error {
 
 // Parse reads the file called name, one of Names. With an error, it returns the fields that are valid.
 func Parse(name string, data []byte) (parsed Description, err error) {
+	defer func() { // Every server parses what any publisher saves, so a fault of a decoder must not end the process.
+		if cause := recover(); cause != nil {
+			parsed, err = Description{}, fmt.Errorf("the decoder has failed: %v", cause)
+		}
+	}()
 	if err := CheckSize(int64(len(data))); err != nil {
 		return parsed, err
 	}
@@ -86,6 +91,9 @@ func Parse(name string, data []byte) (parsed Description, err error) {
 	problems := parsed.normalize()
 	if err == nil && len(problems) > 0 {
 		err = errors.New(strings.Join(problems[:min(len(problems), maxProblemCount)], "; "))
+	}
+	if before, _, isFound := bytes.Cut(text, []byte("\u00a0")); isFound && err != nil { // It is invisible, and common in pasted text.
+		err = fmt.Errorf("%w; line %d has a no-break space, which does not count as a space", err, 1+bytes.Count(before, []byte("\n")))
 	}
 	return parsed, err
 }

@@ -71,7 +71,7 @@ func (d *dashboard) buildChanges(current *page, query url.Values) error {
 	data, state := changes{Directory: strings.Trim(query.Get("path"), "/")}, d.config.Ledger.Current()
 	scanner := changeScanner{tree: state.Tree, prefix: manifest.FormatPrefix(data.Directory), start: changeCursor{min(epoch, state.Header.Epoch), skippedCount}}
 	listPage := func(start time.Time) (err error) {
-		scanner.deadline = start.Add(maxSearchDuration)
+		scanner.deadline = start.Add(maxScanDuration)
 		data.Rows, data.Next, err = scanner.listPage()
 		return err
 	}
@@ -79,7 +79,7 @@ func (d *dashboard) buildChanges(current *page, query url.Values) error {
 		err = listPage(time.Now())
 	} else { // A later page reads the changes of all pages before it.
 		scanner.tree = d.getUncachedTree()
-		err = d.searcher.runScan(listPage)
+		err = d.scans.runScan(listPage)
 	}
 	for index, row := range data.Rows {
 		data.Rows[index].Epoch = d.dateEpoch(row.Epoch.Number)
@@ -127,7 +127,7 @@ func (s changeScanner) listPage() (rows []changeRow, next *changeCursor, err err
 }
 
 var errChangeScanTimeout = pageError{
-	fmt.Errorf("these changes were not reached within %v; open the changes of a directory, or run \"mirrormesh diff N M\"", maxSearchDuration), http.StatusServiceUnavailable,
+	fmt.Errorf("these changes were not reached within %v; open the changes of a directory, or run \"mirrormesh diff N M\"", maxScanDuration), http.StatusServiceUnavailable,
 }
 
 // scanEpochs returns, in key order, the first limit changes of the epochs from firstEpoch to lastEpoch.

@@ -27,14 +27,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
 )
 
 // maxRenderCount bounds concurrent renders, so that page views cannot starve reads and audits.
 const maxRenderCount = 4
 
-const contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; form-action 'self'; frame-ancestors 'none'"
-
-//go:embed templates static
+//go:embed templates
 var assets embed.FS
 
 // Config holds the sources of the pages. Every field is required.
@@ -79,10 +78,10 @@ type page struct {
 }
 
 type dashboard struct {
-	config   Config
-	base     string
-	slots    chan struct{}
-	searcher searcher
+	config Config
+	base   string
+	slots  chan struct{}
+	scans  scanBudget
 }
 
 // Register adds the dashboard's routes to routes: "/", "/archive.json" and those under "/dashboard/".
@@ -93,23 +92,19 @@ func Register(routes *http.ServeMux, config Config) error {
 	}
 	d := &dashboard{
 		config: config, base: publicURL.EscapedPath(), slots: make(chan struct{}, maxRenderCount),
-		searcher: searcher{budget: rate.NewLimiter(searchMillisPerSecond, searchBurstMillis)},
+		scans: scanBudget{limiter: rate.NewLimiter(scanMillisPerSecond, scanBurstMillis)},
 	}
 	routes.Handle("GET /{$}", d.handlePage(d.buildOverview))
 	for _, pattern := range []string{"GET /dashboard", "GET /dashboard/{$}"} {
 		routes.Handle(pattern, http.RedirectHandler(d.base+"/", http.StatusFound))
 	}
 	routes.Handle("GET /dashboard/risk", d.handlePage(d.buildRisk))
-	routes.Handle("GET /dashboard/search", d.handlePage(d.buildSearch))
 	routes.Handle("GET /dashboard/changes", d.handlePage(d.buildChanges))
 	routes.Handle("GET /dashboard/mirror", d.handlePage(d.buildMirror))
 	routes.Handle("GET /dashboard/mirrors", d.handlePage(d.buildMirrors))
 	routes.Handle("GET /dashboard/exclusions", d.handlePage(d.buildExclusions))
 	routes.Handle("GET /dashboard/files", d.handlePage(d.buildFiles))
-	routes.HandleFunc("GET /dashboard/static/{name}", func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Cache-Control", "max-age=3600")
-		http.ServeFileFS(writer, request, assets, "static/"+request.PathValue("name"))
-	})
+	webpage.RegisterAssets(routes)
 	routes.HandleFunc("GET /archive.json", func(writer http.ResponseWriter, request *http.Request) {
 		d.respond(writer, request, "application/json", d.renderArchiveFile)
 	})
@@ -126,7 +121,7 @@ func (d *dashboard) newPage(target *url.URL, status protocol.StatusReport) *page
 	query.Set("paused", strconv.FormatBool(!isPaused))
 	return &page{
 		Base: d.base, PublicURL: d.config.PublicURL, Status: status, Now: snapshot.Time, snapshot: snapshot,
-		DownloadURL: selectDownloadURL(d.config.PublicURL, audit.State(status.Server.State), snapshot),
+		DownloadURL: SelectDownloadURL(d.config.PublicURL, audit.State(status.Server.State), snapshot),
 		IsPaused:    isPaused, ToggleLink: d.base + target.Path + "?" + query.Encode(),
 	}
 }
@@ -134,7 +129,7 @@ func (d *dashboard) newPage(target *url.URL, status protocol.StatusReport) *page
 func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		freshness := d.config.CheckFreshness(request.Context())
-		d.respond(writer, request, "text/html; charset=utf-8", func() (int, []byte, error) {
+		d.respond(writer, request, webpage.HTMLType, func() (int, []byte, error) {
 			status, err := d.config.Status()
 			status.Freshness = freshness
 			current, statusCode := d.newPage(request.URL, status), http.StatusOK
@@ -176,17 +171,10 @@ func (d *dashboard) respond(writer http.ResponseWriter, request *http.Request, c
 		http.Error(writer, publicerror.Describe(err, d.config.Logger), http.StatusServiceUnavailable)
 		return
 	}
-	header := writer.Header()
-	header.Set("Content-Type", contentType)
-	header.Set("Content-Length", strconv.Itoa(len(body)))
-	header.Set("Content-Security-Policy", contentSecurityPolicy)
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Cache-Control", "no-cache")
-	writer.WriteHeader(statusCode)
-	_, _ = writer.Write(body) // A failed write means that the client has gone.
+	webpage.Write(writer, statusCode, contentType, body)
 }
 
 // getTemplates parses on first use: most servers never show a page.
 var getTemplates = sync.OnceValue(func() *template.Template {
-	return template.Must(template.New("").Funcs(templateFunctions).ParseFS(assets, "templates/*.html"))
+	return template.Must(template.New("").Funcs(webpage.Functions).Funcs(templateFunctions).ParseFS(assets, "templates/*.html"))
 })

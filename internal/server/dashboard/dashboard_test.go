@@ -15,11 +15,11 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
 const (
-	searchPage   = pathPrefix + "/dashboard/search?q="
 	overviewPage = pathPrefix + "/"
 	filesPage    = pathPrefix + "/dashboard/files?path="
 )
@@ -36,7 +36,6 @@ var pages = []struct {
 }{
 	{"overview", pathPrefix + "/", http.StatusOK, "122 files are at risk."},
 	{"risk", pathPrefix + "/dashboard/risk", http.StatusOK, "surveys/results.csv"},
-	{"search", searchPage + url.QueryEscape(hostileText), http.StatusOK, hostileText + "/"},
 	{"changes", pathPrefix + "/dashboard/changes", http.StatusOK, "added"},
 	{"verified-mirror", formatMirrorPage(0), http.StatusOK, "Verified: readers are sent"},
 	{"excluded-mirror", formatMirrorPage(excludedIndex), http.StatusOK, "for two different headers"},
@@ -73,7 +72,7 @@ func TestHostileNamesStayText(t *testing.T) {
 func TestAPastedPathIsOneShellWord(t *testing.T) {
 	testprogram.Require(t, "sh")
 	for _, expected := range []string{"plain/a.csv", hostilePath, "a\nb", "`id` ~ * !", `\'`, ""} {
-		if actual, err := exec.Command("sh", "-c", "printf '[%s]' "+quoteShell(expected)).Output(); err != nil || string(actual) != "["+expected+"]" {
+		if actual, err := exec.Command("sh", "-c", "printf '[%s]' "+webpage.QuoteShell(expected)).Output(); err != nil || string(actual) != "["+expected+"]" {
 			t.Errorf("the shell read %q as %q: %v", expected, actual, err)
 		}
 	}
@@ -82,7 +81,7 @@ func TestAPastedPathIsOneShellWord(t *testing.T) {
 func TestAPastedPathIsOneWordOfFish(t *testing.T) {
 	testprogram.Require(t, "fish")
 	for _, expected := range []string{hostilePath, `a\'(echo b)\'`, `a\\b`, `a\`} {
-		if actual, err := exec.Command("fish", "--no-config", "-c", "printf '[%s]' "+quoteShell(expected)).Output(); err != nil || string(actual) != "["+expected+"]" {
+		if actual, err := exec.Command("fish", "--no-config", "-c", "printf '[%s]' "+webpage.QuoteShell(expected)).Output(); err != nil || string(actual) != "["+expected+"]" {
 			t.Errorf("fish read %q as %q: %v", expected, actual, err)
 		}
 	}

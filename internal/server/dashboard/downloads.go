@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
 )
 
 // mayBeTrusted is false for a server that is excluded, removed or not admitted. An unverified one may only be slow.
@@ -14,9 +15,9 @@ func mayBeTrusted(state audit.State) bool {
 	return state == audit.Verified || state == audit.Unverified
 }
 
-// selectDownloadURL returns the URL of a verified mirror, this one if possible. Otherwise it
+// SelectDownloadURL returns the URL of a verified mirror, this one if possible. Otherwise it
 // returns this mirror's if that may be trusted, and else "".
-func selectDownloadURL(ownURL string, ownState audit.State, snapshot *audit.Snapshot) string {
+func SelectDownloadURL(ownURL string, ownState audit.State, snapshot *audit.Snapshot) string {
 	if ownState == audit.Verified {
 		return ownURL
 	}
@@ -42,9 +43,9 @@ func formatManualCommand(task, baseURL, path, query string) (string, error) {
 	elsewhere := strings.NewReplacer("DIRECTORY/", directory, "OUTPUT", "download")
 	for index, word := range words {
 		if strings.HasPrefix(word, "URL") {
-			words[index] = quoteShell(inURL.Replace(word))
+			words[index] = webpage.QuoteShell(inURL.Replace(word))
 		} else {
-			words[index] = quoteShell(elsewhere.Replace(word))
+			words[index] = webpage.QuoteShell(elsewhere.Replace(word))
 		}
 	}
 	return strings.Join(words, " "), err

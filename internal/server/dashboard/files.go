@@ -5,10 +5,13 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/description"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
@@ -39,6 +42,8 @@ type listing struct {
 	Rows []listingRow
 	// After starts this page and NextAfter the next one, if there is one.
 	After, NextAfter string
+	Epoch            uint64
+	IsDataSet        bool
 }
 
 func newLocation(archivePath string) location {
@@ -89,7 +94,7 @@ func (d *dashboard) buildFiles(current *page, query url.Values) error {
 		return err
 	case isDirectory && !query.Has("epoch"):
 		current.Template = "listing"
-		current.Data, err = d.buildListing(current, tree, archivePath, query.Get("after"))
+		current.Data, err = d.buildListing(current, state, archivePath, query.Get("after"))
 	case isFile:
 		current.Template = "file"
 		current.Data, err = d.buildFileDetail(current, tree, entry)
@@ -101,9 +106,13 @@ func (d *dashboard) buildFiles(current *page, query url.Values) error {
 	return err
 }
 
-func (d *dashboard) buildListing(current *page, tree manifest.Tree, directory, after string) (listing, error) {
-	children, err := tree.List(directory, after, manifest.NewestEpoch, listingPageSize+1)
-	data := listing{location: newLocation(directory), After: after}
+func (d *dashboard) buildListing(current *page, state *ledger.State, directory, after string) (listing, error) {
+	children, err := state.Tree.List(directory, after, manifest.NewestEpoch, listingPageSize+1)
+	data := listing{location: newLocation(directory), After: after, Epoch: state.Header.Epoch}
+	data.IsDataSet = slices.ContainsFunc(description.Names, func(name string) bool {
+		entry, isFound, _ := state.Tree.Latest(manifest.FormatPrefix(directory) + name) // After a failure, the page only lacks a link.
+		return isFound && entry.IsLive()
+	})
 	if len(children) > listingPageSize {
 		children, data.NextAfter = children[:listingPageSize], children[listingPageSize-1].Name
 	}

@@ -2,8 +2,6 @@ package dashboard
 
 import (
 	"html/template"
-	"math"
-	"reflect"
 	"regexp"
 	"strings"
 	"time"
@@ -11,31 +9,19 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
 )
 
 var templateFunctions = template.FuncMap{
-	"formatCount":         func(count any) string { return humanize.Comma(convertToInt64(count)) },
-	"formatBytes":         func(count any) string { return humanize.IBytes(uint64(convertToInt64(count))) },
 	"formatAge":           formatAge,
 	"formatTime":          formatTime,
 	"formatSentence":      formatSentence,
 	"formatCommands":      formatCommands,
-	"hasSuffix":           strings.HasSuffix,
 	"classifyHolders":     classifyHolders,
-	"escapePath":          httpwire.EscapePath,
-	"quoteShell":          quoteShell,
 	"formatReference":     formatReference,
 	"isSafeForAria2":      isSafeForAria2,
 	"formatManualCommand": formatManualCommand,
-}
-
-func convertToInt64(count any) int64 {
-	if value := reflect.ValueOf(count); value.CanUint() {
-		return int64(min(value.Uint(), math.MaxInt64))
-	}
-	return reflect.ValueOf(count).Int()
 }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.DateTime) + " UTC" }
@@ -79,22 +65,11 @@ func formatReference(path string) string {
 	if !strings.Contains(path, "/") && (strings.HasPrefix(path, "blake3:") || strings.HasPrefix(path, "sha256:")) {
 		path = "/" + path
 	}
-	return quoteShell(path)
+	return webpage.QuoteShell(path)
 }
 
 // isSafeForAria2 reports whether aria2 saves a Metalink's file under name. It writes "&" as "&#38;",
 // and skips a name with a control character without failing.
 func isSafeForAria2(name string) bool {
 	return !strings.ContainsFunc(name, func(character rune) bool { return character == '&' || unicode.IsControl(character) })
-}
-
-var plainWordPattern = regexp.MustCompile(`^[A-Za-z0-9_./:%+=,@-]+$`)
-
-// quoteShell returns text as one word of a POSIX shell or fish, so that a pasted path cannot run a command.
-// In fish, a backslash is an escape inside quotation marks too.
-func quoteShell(text string) string {
-	if plainWordPattern.MatchString(text) {
-		return text
-	}
-	return "'" + strings.NewReplacer("'", `'\''`, `\`, `'\\'`).Replace(text) + "'"
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"html"
 	"net/http"
-	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,20 +30,6 @@ func (f *fixture) fetchAllPages(t *testing.T, target string) string {
 	}
 	t.Fatalf("target=%s is page 21", target)
 	return ""
-}
-
-func TestSearchIgnoresCaseAndNormalization(t *testing.T) {
-	f := newFixture(t, 9, 9)
-	cases := [][2]string{
-		{"cafe\u0301.txt", "CAF\u00c9"}, {"r\u00e9sum\u00e9.txt", "re\u0301sume\u0301"}, {"ΟΔΟΣ.txt", "οδος"},
-		{"Straße.txt", "STRASSE"}, {"İzmir.txt", "izmir"}, {"ılık.txt", "ILIK"},
-	}
-	for _, pair := range cases {
-		f.ledger.Publish(map[string][]byte{pair[0]: nil})
-	}
-	for _, pair := range slices.Concat(cases, cases) { // Only the first search has no filters.
-		f.checkPage(t, searchPage+url.QueryEscape(pair[1]), "<bdi>"+pair[0]+"<")
-	}
 }
 
 func TestPagingListsEveryChangeOnce(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
-// maxDuplicateScanDuration keeps a page that refreshes itself within the budget of searches.
+// maxDuplicateScanDuration keeps a page that refreshes itself within the budget of scans.
 const maxDuplicateScanDuration = time.Second
 
 // riskVersion names one version of a path.
@@ -88,7 +88,7 @@ func (d *dashboard) buildRisk(current *page, query url.Values) error {
 	current.Status.Repair = d.config.RepairStatus()
 	list, err := d.listFilesAtRisk(current, current.Status.Repair, repair.MaxListedRiskCount)
 	if err == nil && len(list.Rows) > 0 {
-		err = d.searcher.runScan(func(start time.Time) error {
+		err = d.scans.runScan(func(start time.Time) error {
 			return list.addDuplicates(d.getUncachedTree(), query.Get("from"), start.Add(maxDuplicateScanDuration))
 		})
 	}

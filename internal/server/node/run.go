@@ -78,7 +78,7 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	var running sync.WaitGroup
 	for name, run := range map[string]func(context.Context) error{
 		"transport": s.transport.Run, "gossip": s.Gossip.Run, "catchup": s.Catchup.Run, "voter": s.Voter.Run, "certifier": s.Certifier.Run,
-		"holdings": s.Holdings.Run, "auditor": s.Auditor.Run, "repairer": s.runRepairer, "uploads": s.uploads.Run,
+		"holdings": s.Holdings.Run, "auditor": s.Auditor.Run, "repairer": s.runRepairer, "uploads": s.uploads.Run, "pages": s.pages.Run,
 		"gateway":  func(ctx context.Context) error { return s.gateway.Serve(ctx, publicListener) },
 		"policy":   func(ctx context.Context) error { return n.watchPolicy(ctx, s) },
 		"backup":   func(ctx context.Context) error { return n.maintainBackup(ctx, s) },

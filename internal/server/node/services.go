@@ -35,6 +35,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/dashboard"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/datasets"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/objects"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
@@ -70,6 +71,7 @@ type Services struct {
 	locator    *catalog.Locator
 	catalog    *catalog.Ledger
 	gateway    *gateway.Gateway
+	pages      *datasets.Site
 	bandwidth  *bandwidth.Limiter
 	metrics    *prometheus.Registry
 	publicTLS  publictls.Source
@@ -306,6 +308,16 @@ func (n *node) buildGateway(s *Services) (err error) {
 	if err != nil {
 		return err
 	}
+	s.pages = datasets.Register(routes, datasets.Config{
+		ArchiveName: n.archive.Genesis.Name, Catalog: s.catalog, History: catalog.LedgerHistory{Ledger: s.Ledger}, Reader: s.gateway.Reader, Logger: n.logger,
+		PublicURL: n.config.Public.URL, FindDownloadURL: func() string {
+			snapshot, ownState := s.Auditor.Snapshot(), audit.Removed
+			if own := snapshot.Find(n.key.Public()); own != nil {
+				ownState = own.State
+			}
+			return dashboard.SelectDownloadURL(n.config.Public.URL, ownState, snapshot)
+		},
+	})
 	s.Holdings.SetCache(s.gateway.Reader.Cache())
 	preferOwnRegion(s.downloader, s.Ledger.Current().Members, n.key.Public())
 	return nil

@@ -10,11 +10,13 @@ import (
 	"html"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/description"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
@@ -70,7 +72,7 @@ func (h *Handler) RunInEpoch(r *plain.Request, epoch uint64, list func(epoch uin
 
 // ServePage sends the HTML listing of directory, which the client has named rawPath.
 func (h *Handler) ServePage(r *plain.Request, directory, rawPath string, epoch uint64) error {
-	page := listingPage{directory: directory, linkPrefixes: listLinkPrefixes(r, rawPath)}
+	page := listingPage{directory: directory, linkPrefixes: listLinkPrefixes(r, rawPath), rootLink: strings.Repeat("../", strings.Count(r.Path, "/")-1)}
 	return h.RunInEpoch(r, epoch, func(epoch uint64, isConfirmed bool) error {
 		page.epoch = epoch
 		return h.sendListing(r, page, isConfirmed)
@@ -146,6 +148,8 @@ type listingPage struct {
 	// linkPrefixes is not empty. Each entry has a link for each, of which the first is visible.
 	linkPrefixes []string
 	linkSuffix   string
+	// rootLink leads from the page to the root of the server.
+	rootLink string
 }
 
 // maxLinkPrefixCount bounds the links of one entry.
@@ -183,7 +187,7 @@ func formatLinkPrefix(rawPath string) string {
 // the whole path, "files" is that behind any proxy and with any escaping.
 const listingHeader = `<!DOCTYPE html>
 <html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width"><title>%[3]s in epoch %[2]d: files</title>
-<style>:root{color-scheme:light dark}body{font-family:system-ui,sans-serif;margin:2em}td,th{padding:.1em 2em .1em 0;text-align:left}:is(td,th):nth-child(2){text-align:right}</style></head>
+<style>:root{color-scheme:light dark}body{font-family:system-ui,sans-serif;margin:2em;display:grid;justify-items:start}h1{overflow-wrap:anywhere}table{order:1}form{margin-bottom:1em}button{font:inherit}td,th{padding:.1em 2em .1em 0;text-align:left}:is(td,th):nth-child(2){text-align:right}</style></head>
 <body><h1>Index of %[1]s</h1><p>Epoch %[2]d</p>
 <table><tr><th>Name</th><th>Bytes</th><th>Modified (UTC)</th></tr>
 `
@@ -197,6 +201,7 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 	if p.directory != "" {
 		fmt.Fprintf(writer, "<tr><td><a href=\"../%s\">../</a></td></tr>\n", p.linkSuffix)
 	}
+	isDataSet := false
 	err = p.catalog.List(ctx, lookup.ListQuery{Directory: p.directory, Epoch: p.epoch}, func(entry lookup.ListEntry) (err error) {
 		entryCount++
 		link, name := httpwire.EscapeSegment(entry.Name), html.EscapeString(entry.Name)
@@ -211,6 +216,7 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 			_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s/</a></td></tr>\n", link, p.linkSuffix, name)
 			return err
 		}
+		isDataSet = isDataSet || slices.Contains(description.Names, entry.Name)
 		modified := time.Unix(entry.File.ModifiedUnix, 0).UTC().Format(time.DateTime)
 		if entry.File.IsRetired { // The length stays, since a file may be retired between two renderings.
 			modified = fmt.Sprintf("%-*s", len(modified), "retired")
@@ -222,6 +228,12 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 	if err != nil {
 		return entryCount, err
 	}
-	fmt.Fprint(writer, "</table></body></html>\n")
+	// A program that walks the listing follows every link, but submits no form.
+	directory := httpwire.EscapePath(p.directory)
+	fmt.Fprint(writer, "</table>\n")
+	if isDataSet {
+		fmt.Fprintf(writer, "<form action=\"%sdatasets/%s\"><button name=\"epoch\" value=\"%d\">Description and citation</button></form>\n", p.rootLink, directory, p.epoch)
+	}
+	fmt.Fprintf(writer, "<form action=\"%sepochs/%d/zip/%s\"><button>Download as ZIP</button></form></body></html>\n", p.rootLink, p.epoch, directory)
 	return entryCount, writer.Flush()
 }

@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	maxFileCount = 1_000_000
+	// MaxFileCount bounds the files of an archive.
+	MaxFileCount = 1_000_000
 	// maxArchiveBytes keeps every offset far from overflow.
 	maxArchiveBytes = 1 << 50
 	listBatchSize   = 128
@@ -75,9 +76,9 @@ func (a *archive) measure(ctx context.Context) error {
 		measured.addMember(m, 0)
 		a.checksumList.size += int64(len(formatChecksumLine(m, file)))
 		a.checksumList.modifiedUnix = max(a.checksumList.modifiedUnix, m.modifiedUnix)
-		if measured.memberCount > maxFileCount || measured.memberBytes > maxArchiveBytes {
+		if measured.memberCount > MaxFileCount || measured.memberBytes > maxArchiveBytes {
 			return httpserver.NewStatusError(http.StatusForbidden, "directory=%q exceeds the limit of a ZIP, %d files and %d bytes; use a subdirectory, or \"mirrormesh get -r\"",
-				a.directory, maxFileCount, int64(maxArchiveBytes))
+				a.directory, MaxFileCount, int64(maxArchiveBytes))
 		}
 		return a.reader.CheckBlocked(file)
 	})

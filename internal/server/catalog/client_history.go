@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"context"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+)
+
+const maxMeasurementCount = 16384
+
+// ClientHistory is a lookup.History that trusts no server.
+type ClientHistory struct {
+	client *client.Client
+	// measurements has the last one of each directory, so that the next costs only the changes between them.
+	measurements *lru.Cache[string, measurement]
+}
+
+type measurement struct {
+	lookup.Totals
+	epoch uint64
+}
+
+// NewClientHistory returns the history of archive.
+func NewClientHistory(archive *client.Client) *ClientHistory {
+	measurements, _ := lru.New[string, measurement](maxMeasurementCount) // It fails only for a size below 1.
+	return &ClientHistory{archive, measurements}
+}
+
+// ScanChanges implements lookup.History.
+func (h *ClientHistory) ScanChanges(ctx context.Context, fromEpoch, toEpoch uint64, visit func(lookup.Change)) error {
+	for difference, err := range h.client.Diff(ctx, "", fromEpoch, toEpoch) {
+		if err != nil {
+			return translateError(err)
+		}
+		change := lookup.Change{Path: difference.Path}
+		if difference.After != nil {
+			change.File = new(convertClientFile(*difference.After))
+		}
+		visit(change)
+	}
+	return nil
+}
+
+// MeasureDirectory implements lookup.History.
+func (h *ClientHistory) MeasureDirectory(ctx context.Context, directory string, epoch uint64) (lookup.Totals, error) {
+	known, _ := h.measurements.Get(directory)
+	if membership.GetGeneration(known.epoch) != membership.GetGeneration(epoch) {
+		known = measurement{}
+	}
+	if known.epoch == epoch {
+		return known.Totals, nil
+	}
+	for difference, err := range h.client.Diff(ctx, directory, known.epoch, epoch) {
+		if err != nil {
+			return lookup.Totals{}, translateError(err)
+		}
+		if file := difference.Before; file != nil {
+			known.FileCount, known.ByteCount = known.FileCount-1, known.ByteCount-file.Size
+		}
+		if file := difference.After; file != nil {
+			known.FileCount, known.ByteCount = known.FileCount+1, known.ByteCount+file.Size
+		}
+	}
+	h.measurements.Add(directory, measurement{known.Totals, epoch})
+	return known.Totals, nil
+}
+
+// ListTags implements lookup.History.
+func (h *ClientHistory) ListTags(ctx context.Context, directory string) (tags []lookup.Tag, _ error) {
+	listed, err := h.client.ListTags(ctx, directory)
+	for _, tag := range listed {
+		tags = append(tags, lookup.Tag{Name: tag.Name, Epoch: tag.Epoch})
+	}
+	return tags, translateError(err)
+}

@@ -1,0 +1,90 @@
+package datasets
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+)
+
+func measureHeap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc) / 1e6
+}
+
+// publishLargeArchive adds 10,000 data sets with a README of 4 KB, and 2 million files. Half of those are in data set 0, and a quarter have random names.
+func (f *fixture) publishLargeArchive() {
+	random := rand.New(rand.NewPCG(1, 2))
+	vocabulary := rand.NewZipf(random, 1.1, 1, 50_000)
+	writeWords := func(count int) string {
+		var text strings.Builder
+		for range count {
+			fmt.Fprintf(&text, "word%x ", vocabulary.Uint64())
+		}
+		return text.String()
+	}
+	for batch := range 100 {
+		files := map[string]string{}
+		for number := batch * 100; number < (batch+1)*100; number++ {
+			directory := fmt.Sprintf("Projects/survey-%04d/", number)
+			files[directory+"CITATION.cff"] = fmt.Sprintf("title: %s\nabstract: %s\nauthors: [{name: Author%d}]\ndoi: 10.5555/%[3]d", writeWords(8), writeWords(150), number)
+			files[directory+"README.md"] = writeWords(600)
+			for index := range 100 {
+				files[fmt.Sprintf("Projects/survey-0000/2026/run-%04d/Temperature_%06d.nc", number, number*100+index)] = fmt.Sprint(number, index)
+			}
+			for index := range 49 {
+				files[fmt.Sprintf("%sraw/%016x%016x.nc", directory, random.Uint64(), random.Uint64())] = fmt.Sprint(number, -index)
+				files[fmt.Sprintf("%ssub-%02d/anat/sub-%02[2]d_T1w.nc", directory, index)] = fmt.Sprint(-number, index)
+			}
+		}
+		f.publish(files)
+	}
+}
+
+// BenchmarkLargeArchive times whole requests to a mirror with a ledger on disk. Reads of descriptions take no time.
+func BenchmarkLargeArchive(b *testing.B) {
+	f := startFixture(b, ledgertest.OpenDirectory(b, membershiptest.New(4, 4), b.TempDir(), ledger.Options{}))
+	f.site.searches.budget.SetLimit(rate.Inf)
+	f.publishLargeArchive()
+	for _, route := range []string{"/datasets/Projects/survey-0000", "/sitemap.xml", "/search?q=absent"} {
+		heapBefore, startedAt := measureHeap(), time.Now()
+		f.checkPage(b, route, http.StatusOK)
+		fmt.Printf("first %s: %v, %.0f MB more heap, %d reads so far\n", route, time.Since(startedAt).Round(time.Millisecond), measureHeap()-heapBefore, f.readCount.Load())
+	}
+	for _, request := range [][2]string{
+		{"page", "/datasets/Projects/survey-5000"}, {"page-of-a-million-files", "/datasets/Projects/survey-0000"}, {"old-version", "/datasets/Projects/survey-0000?epoch=50"},
+		{"list", "/datasets"}, {"sitemap", "/sitemap.xml"}, {"absent-word", "salinity"}, {"author", "author7777"}, {"common-words", "word0 word1"}, {"digits", "987654"},
+		{"hash", content.DescribeBytes([]byte("7 7")).SHA256.String()}, {"common-pattern", "*.nc"}, {"rare-pattern", "temperature_*99999.nc"},
+		{"words-in-every-block", "raw anat"}, {"list-in-braces", "*.{csv,tsv}"}, {"pattern-of-every-path", "*.nc?"}, {"pattern-without-literals", "**/*[xyz]"},
+	} {
+		if !strings.HasPrefix(request[1], "/") {
+			request[1] = "/search?q=" + url.QueryEscape(request[1])
+		}
+		b.Run(request[0], func(b *testing.B) {
+			for b.Loop() {
+				f.checkPage(b, request[1], http.StatusOK)
+			}
+		})
+	}
+	b.Run("search-after-a-publication", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			b.StopTimer()
+			f.publish(map[string]string{fmt.Sprintf("Projects/survey-%04d/new/CITATION.cff", index): fmt.Sprintf("title: Novel%d", index)})
+			b.StartTimer()
+			f.checkPage(b, fmt.Sprintf("/search?q=novel%d", index), http.StatusOK, "Data sets: ")
+		}
+	})
+}

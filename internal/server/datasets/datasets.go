@@ -1,0 +1,187 @@
+// Package datasets serves the page of each data set, the search and the sitemap, on a mirror or a gateway.
+//
+// Invariants: what a publisher has written stays text. A page that lacks some of its sources says so, and a
+// search says that nothing matches only if it has examined everything in a confirmed epoch.
+package datasets
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"html/template"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
+)
+
+const (
+	// requestTimeout includes the wait for other requests.
+	requestTimeout = time.Minute
+	// sourceTimeout bounds the wait for the index, and for the files that a page shows.
+	sourceTimeout = 10 * time.Second
+	// maxPageCount bounds the data set pages in progress, which mostly wait for other servers.
+	maxPageCount = 32
+)
+
+//go:embed templates
+var templateFiles embed.FS
+
+var getTemplates = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("").Funcs(webpage.Functions).ParseFS(templateFiles, "templates/*.html"))
+})
+
+// Config configures a Site. The fields before PublicURL are required.
+type Config struct {
+	ArchiveName string
+	Catalog     lookup.Catalog
+	History     lookup.History
+	Reader      search.Reader
+	Logger      *slog.Logger
+	// PublicURL is set on a mirror, which also has a dashboard.
+	PublicURL string
+	// FindDownloadURL, if set, returns the mirror to offer for downloads, or "" if none may be trusted.
+	FindDownloadURL func() string
+	// UsesTLS is set if the listener of a gateway does.
+	UsesTLS bool
+	// IndexesAtStart builds the index before the first search. It costs a copy of the manifest and of every
+	// description, so only the stable address sets it. See journal/data-set-pages.md.
+	IndexesAtStart bool
+}
+
+// Site is safe for concurrent use.
+type Site struct {
+	config   Config
+	index    *search.Index
+	pages    *semaphore.Weighted
+	searches searchQueue
+}
+
+// Register adds the routes of a Site, which needs [Site.Run] and [webpage.RegisterAssets].
+func Register(routes *http.ServeMux, config Config) *Site {
+	s := &Site{config: config, index: search.New(config.History, config.Reader), pages: semaphore.NewWeighted(maxPageCount), searches: searchQueue{
+		slots: semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), maxSearchCount))), budget: rate.NewLimiter(searchMillisPerSecond, searchBurstMillis),
+	}}
+	for _, route := range []string{"/datasets", "/search", "/dashboard/search"} {
+		routes.Handle("GET "+route, s.handlePage(s.buildSearch))
+	}
+	routes.Handle("GET /datasets/{directory...}", s.handlePage(s.buildDataSet))
+	routes.Handle("GET /sitemap.xml", s.handlePage(s.buildSitemap))
+	return s
+}
+
+// Run maintains the index until ctx ends.
+func (s *Site) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	if s.config.IndexesAtStart {
+		running.Go(func() { // After a failure, the first search does this.
+			if epoch, _, err := s.config.Catalog.ConfirmEpoch(ctx); err == nil {
+				if snapshot, err := s.index.WaitForEpoch(ctx, epoch); err == nil {
+					s.index.WaitForDocuments(ctx, snapshot)
+				}
+			}
+		})
+	}
+	s.index.Run(ctx)
+	return nil
+}
+
+// page is the input of every template.
+type page struct {
+	Template, Title, Archive string
+	// Base is the relative link to the root, so links work behind any proxy. It ends in a slash.
+	Base     string
+	IsMirror bool
+	// Epoch is the newest one. IsConfirmed is set if no later one can exist.
+	Epoch       uint64
+	IsConfirmed bool
+	Notices     []string
+	Data        any
+
+	request *http.Request
+	query   url.Values
+	status  int
+	// xml, if set, is sent in place of a template.
+	xml []byte
+}
+
+// Reloads reports whether the browser should request the page again.
+func (p *page) Reloads() bool { return p.status == http.StatusServiceUnavailable }
+
+func (s *Site) handlePage(build func(context.Context, *page) error) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+		defer cancel()
+		current := &page{
+			Archive: s.config.ArchiveName, IsMirror: s.config.PublicURL != "", request: request, query: request.URL.Query(), status: http.StatusOK,
+			Base: cmp.Or(strings.Repeat("../", strings.Count(request.URL.EscapedPath(), "/")-1), "./"),
+		}
+		var err error
+		if current.Epoch, current.IsConfirmed, err = s.config.Catalog.ConfirmEpoch(ctx); err == nil {
+			if !current.IsConfirmed {
+				writer.Header().Set(protocol.UnconfirmedHeader, "1")
+				current.Notices = []string{fmt.Sprintf("This server cannot confirm that epoch %d is the newest, so this page may be out of date.", current.Epoch)}
+			}
+			err = build(ctx, current)
+		}
+		if request.Context().Err() != nil {
+			return
+		}
+		if err != nil {
+			current.status, current.Data = describeError(err, s.config.Logger)
+			current.Template, current.Title = "error", http.StatusText(current.status)
+		} else if current.xml != nil {
+			webpage.Write(writer, current.status, "application/xml; charset=utf-8", current.xml)
+			return
+		}
+		var body bytes.Buffer
+		if err := getTemplates().ExecuteTemplate(&body, current.Template, current); err != nil {
+			http.Error(writer, publicerror.Describe(err, s.config.Logger), http.StatusInternalServerError)
+			return
+		}
+		if current.Reloads() {
+			writer.Header().Set("Retry-After", "10")
+		}
+		webpage.Write(writer, current.status, webpage.HTMLType, body.Bytes())
+	})
+}
+
+func describeError(err error, logger *slog.Logger) (status int, message string) {
+	switch refusal, isRefusal := errors.AsType[*httpserver.StatusError](err); {
+	case isRefusal:
+		return refusal.Status, refusal.Message
+	case errors.Is(err, lookup.ErrNotFound):
+		return http.StatusNotFound, err.Error()
+	case errors.Is(err, lookup.ErrRetired):
+		return http.StatusGone, err.Error()
+	case errors.Is(err, context.DeadlineExceeded):
+		return http.StatusServiceUnavailable, fmt.Sprintf("this server is busy, and could not build the page within %v", requestTimeout)
+	}
+	return http.StatusServiceUnavailable, publicerror.Describe(err, logger)
+}
+
+// findOwnURL returns the absolute URL of this site, given the archive's certified address.
+func (s *Site) findOwnURL(request *http.Request, address string) string {
+	scheme := "http://"
+	if s.config.UsesTLS || request.Header.Get("X-Forwarded-Proto") == "https" {
+		scheme = "https://"
+	}
+	return cmp.Or(s.config.PublicURL, address, scheme+request.Host)
+}

@@ -1,0 +1,116 @@
+package datasets
+
+import (
+	"html/template"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/yuin/goldmark"
+	"github.com/yuin/goldmark/ast"
+	"github.com/yuin/goldmark/extension"
+	"github.com/yuin/goldmark/parser"
+	"github.com/yuin/goldmark/text"
+	"github.com/yuin/goldmark/util"
+)
+
+// getMarkdown returns a converter without the parsers of raw HTML, which therefore stays text.
+var getMarkdown = sync.OnceValue(func() goldmark.Markdown {
+	isHTMLParser := func(candidate util.PrioritizedValue) bool {
+		return candidate.Value == parser.NewHTMLBlockParser() || candidate.Value == parser.NewRawHTMLParser()
+	}
+	return goldmark.New(goldmark.WithParser(parser.NewParser(
+		parser.WithBlockParsers(slices.DeleteFunc(parser.DefaultBlockParsers(), isHTMLParser)...),
+		parser.WithInlineParsers(slices.DeleteFunc(parser.DefaultInlineParsers(), isHTMLParser)...),
+		parser.WithParagraphTransformers(parser.DefaultParagraphTransformers()...),
+	)), goldmark.WithExtensions(extension.NewTable(extension.WithTableCellAlignMethod(extension.TableCellAlignAttribute)), extension.Strikethrough, extension.Linkify))
+})
+
+// renderReadme returns a README as HTML. Its relative links start with filesLink, and its images become links.
+func renderReadme(name, content, filesLink string) template.HTML {
+	if strings.HasSuffix(name, ".md") && isCheapToParse(content) {
+		source := []byte(content)
+		document := getMarkdown().Parser().Parse(text.NewReader(source))
+		var nodes []ast.Node
+		_ = ast.Walk(document, func(node ast.Node, isEntering bool) (ast.WalkStatus, error) { // The function returns no error.
+			if !isEntering {
+				nodes = append(nodes, node)
+			}
+			return ast.WalkContinue, nil
+		})
+		for _, node := range nodes {
+			rewriteNode(node, source, filesLink)
+		}
+		var output boundedBuilder
+		if getMarkdown().Renderer().Render(&output, source, document) == nil {
+			return template.HTML(output.text.String())
+		}
+	}
+	return template.HTML("<pre>" + template.HTMLEscapeString(content) + "</pre>")
+}
+
+// isCheapToParse bounds the parser's two quadratic costs: each link may scan the rest of its line, and a table pads each row.
+func isCheapToParse(content string) bool {
+	const maxScannedBytes, maxCellCount = 8 << 20, 100_000
+	var scannedBytes, columnCount, lineCount int
+	for line := range strings.Lines(content) {
+		scannedBytes += strings.Count(line, "](") * len(line)
+		columnCount, lineCount = max(columnCount, strings.Count(line, "|")), lineCount+1
+	}
+	return scannedBytes <= maxScannedBytes && columnCount*lineCount <= maxCellCount
+}
+
+// maxRenderedBytes bounds a rendered README, in which each reference repeats its link.
+const maxRenderedBytes = 1 << 20
+
+type boundedBuilder struct{ text strings.Builder }
+
+func (b *boundedBuilder) Write(data []byte) (int, error) {
+	if b.text.Len()+len(data) > maxRenderedBytes {
+		return 0, io.ErrShortWrite
+	}
+	return b.text.Write(data)
+}
+
+func rewriteNode(node ast.Node, source []byte, filesLink string) {
+	parent := node.Parent()
+	switch node := node.(type) {
+	case *ast.Heading:
+		node.Level = min(node.Level+2, 6) // The page has levels 1 and 2.
+	case *ast.AutoLink:
+		if node.SetAttributeString("rel", "nofollow"); resolveLink(node.URL(source), "") == nil {
+			parent.ReplaceChild(parent, node, ast.NewString(node.Label(source)))
+		}
+	case *ast.Link:
+		node.SetAttributeString("rel", "nofollow")
+		node.Destination = resolveLink(node.Destination, filesLink)
+	case *ast.Image:
+		if !node.HasChildren() {
+			node.AppendChild(node, ast.NewString([]byte("image")))
+		}
+		var replacement ast.Node = ast.NewEmphasis(1)
+		if parent.Kind() != ast.KindLink {
+			link := ast.NewLink()
+			link.Destination, replacement = node.Destination, link
+			rewriteNode(link, source, filesLink)
+		}
+		for node.HasChildren() {
+			replacement.AppendChild(replacement, node.FirstChild())
+		}
+		parent.ReplaceChild(parent, node, replacement)
+	}
+}
+
+// resolveLink returns nil for a scheme that could run a script or a program.
+func resolveLink(destination []byte, filesLink string) []byte {
+	target := string(util.URLEscape(destination, true))
+	switch parsed, err := url.Parse(target); {
+	case err != nil || !slices.Contains([]string{"", "http", "https", "ftp", "mailto"}, parsed.Scheme):
+		return nil
+	case parsed.Scheme != "" || parsed.Host != "" || parsed.Path == "":
+		return destination
+	}
+	return []byte(filesLink + strings.TrimPrefix(string(destination), "/"))
+}

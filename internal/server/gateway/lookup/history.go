@@ -1,0 +1,28 @@
+package lookup
+
+import "context"
+
+// Change is a path whose live file differs between two epochs.
+type Change struct {
+	Path string
+	// File is nil if the later epoch has none.
+	File *File
+}
+
+// Totals counts the files under a directory.
+type Totals struct{ FileCount, ByteCount int64 }
+
+// Tag names a directory in one epoch.
+type Tag struct {
+	Name  string
+	Epoch uint64
+}
+
+// History is what the pages and the search need of the manifest beyond a Catalog. Its epochs are results of that Catalog, or earlier.
+type History interface {
+	// ScanChanges visits the changes after fromEpoch and up to toEpoch in byte order. Its cost grows with their number.
+	ScanChanges(ctx context.Context, fromEpoch, toEpoch uint64, visit func(Change)) error
+	MeasureDirectory(ctx context.Context, directory string, epoch uint64) (Totals, error)
+	// ListTags returns the tags of directory in byte order.
+	ListTags(ctx context.Context, directory string) ([]Tag, error)
+}

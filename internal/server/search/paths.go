@@ -1,0 +1,204 @@
+package search
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+)
+
+const (
+	// blockBytes is the length of the paths at which a block ends.
+	blockBytes      = 48 << 10
+	trigramHashBits = 13
+)
+
+// PathMatch is a live file, or a directory whose Path ends in a slash and whose contents are then not listed.
+type PathMatch struct {
+	Path string
+	Size int64
+}
+
+// block is an immutable run of live paths in byte order.
+type block struct {
+	firstPath string
+	// folded has each folded path and a NUL. originals has each size, path length and path, which is empty if folding keeps it. Both are compressed.
+	folded, originals []byte
+	// trigrams is a Bloom filter of the byte trigrams in folded.
+	trigrams [1 << trigramHashBits / 8]byte
+}
+
+func hashTrigram(text []byte) uint32 {
+	const multiplier = 2654435761 // 2^32 divided by the golden ratio.
+	return (uint32(text[0]) | uint32(text[1])<<8 | uint32(text[2])<<16) * multiplier >> (32 - trigramHashBits)
+}
+
+func newBlock(files []PathMatch) *block {
+	var folded, originals []byte
+	for _, file := range files {
+		foldedPath := foldText(file.Path)
+		if foldedPath == file.Path {
+			file.Path = ""
+		}
+		folded = append(append(folded, foldedPath...), 0)
+		originals = append(binary.AppendUvarint(binary.AppendUvarint(originals, uint64(file.Size)), uint64(len(file.Path))), file.Path...)
+	}
+	b := &block{firstPath: strings.Clone(files[0].Path), folded: bytes.Clone(s2.Encode(nil, folded)), originals: bytes.Clone(s2.Encode(nil, originals))}
+	for text := folded; len(text) >= 3; text = text[1:] {
+		bit := hashTrigram(text)
+		b.trigrams[bit/8] |= 1 << (bit % 8)
+	}
+	return b
+}
+
+func (b *block) mayContain(literals [][]byte) bool {
+	for _, literal := range literals {
+		for text := literal; len(text) >= 3; text = text[1:] {
+			if bit := hashTrigram(text); b.trigrams[bit/8]&(1<<(bit%8)) == 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// decompress reuses buffer.
+func decompress(buffer, compressed []byte) []byte {
+	data, err := s2.Decode(buffer[:cap(buffer)], compressed)
+	if err != nil {
+		panic(err) // This process has encoded it.
+	}
+	return data
+}
+
+func (b *block) listFiles() (files []PathMatch) {
+	originals := decompress(nil, b.originals)
+	for foldedPath := range strings.SplitSeq(strings.TrimSuffix(string(decompress(nil, b.folded)), "\x00"), "\x00") {
+		size, sizeBytes := binary.Uvarint(originals)
+		length, lengthBytes := binary.Uvarint(originals[sizeBytes:])
+		originals = originals[sizeBytes+lengthBytes:]
+		file := PathMatch{foldedPath, int64(size)}
+		if length > 0 {
+			file.Path, originals = string(originals[:length]), originals[length:]
+		}
+		files = append(files, file)
+	}
+	return files
+}
+
+// blockMerger builds the blocks of a later epoch from changes in byte order. It keeps each block that has none.
+type blockMerger struct {
+	remaining, merged []*block
+	// unmerged has the rest of the block that is being changed, and pending the files of the next new one.
+	unmerged, pending []PathMatch
+	pendingBytes      int
+}
+
+func (m *blockMerger) applyChange(change lookup.Change) {
+	if len(m.remaining) > 0 && (m.remaining[0].firstPath <= change.Path) {
+		m.copyFiles(len(m.unmerged))
+		for len(m.remaining) > 1 && m.remaining[1].firstPath <= change.Path {
+			m.endBlock()
+			m.merged, m.remaining = append(m.merged, m.remaining[0]), m.remaining[1:]
+		}
+		m.unmerged, m.remaining = m.remaining[0].listFiles(), m.remaining[1:]
+	}
+	count, isFound := slices.BinarySearchFunc(m.unmerged, change.Path, func(file PathMatch, path string) int { return strings.Compare(file.Path, path) })
+	if m.copyFiles(count); isFound {
+		m.unmerged = m.unmerged[1:]
+	}
+	if change.File != nil {
+		m.addFile(PathMatch{change.Path, change.File.Object.Size})
+	}
+}
+
+func (m *blockMerger) copyFiles(count int) {
+	for _, file := range m.unmerged[:count] {
+		m.addFile(file)
+	}
+	m.unmerged = m.unmerged[count:]
+}
+
+// addFile splits a run of twice blockBytes in half, so that an insertion leaves no tiny block.
+func (m *blockMerger) addFile(file PathMatch) {
+	if m.pending, m.pendingBytes = append(m.pending, file), m.pendingBytes+len(file.Path); m.pendingBytes < 2*blockBytes {
+		return
+	}
+	count := 0
+	for ; m.pendingBytes > blockBytes; count++ {
+		m.pendingBytes -= len(m.pending[count].Path)
+	}
+	m.merged, m.pending = append(m.merged, newBlock(m.pending[:count])), slices.Delete(m.pending, 0, count)
+}
+
+func (m *blockMerger) endBlock() {
+	if len(m.pending) > 0 {
+		m.merged, m.pending, m.pendingBytes = append(m.merged, newBlock(m.pending)), nil, 0
+	}
+}
+
+func (m *blockMerger) finish() []*block {
+	m.copyFiles(len(m.unmerged))
+	m.endBlock()
+	return append(m.merged, m.remaining...)
+}
+
+// PathPage is a page of matching paths.
+type PathPage struct {
+	Matches []PathMatch
+	// NextFrom is the first path that the search has not examined, or "" if it is complete.
+	NextFrom string
+}
+
+// FindPaths returns the live paths under directory, starting at from, that match query. It stops at limit matches, or at deadline.
+func (s *Snapshot) FindPaths(query Query, directory, from string, limit int, deadline time.Time) (page PathPage) {
+	prefix, paths := manifest.FormatPrefix(directory), manifest.NewDirectoryRange(directory)
+	foldedPrefix, from := foldText(prefix), max(from, prefix)
+	var folded []byte
+	matcher := pathMatcher{query: query}
+	for index, b := range s.blocks {
+		switch {
+		case paths.IsBefore(b.firstPath):
+			return page
+		case index+1 < len(s.blocks) && s.blocks[index+1].firstPath <= from, !b.mayContain(query.literals):
+			continue
+		case b.firstPath > from && time.Now().After(deadline):
+			page.NextFrom = b.firstPath
+			return page
+		}
+		if folded = decompress(folded, b.folded); !query.hasLiterals(folded) {
+			continue
+		}
+		var files []PathMatch
+		lineIndex := -1
+		for line := range strings.SplitSeq(string(folded[:len(folded)-1]), "\x00") {
+			lineIndex++
+			relative, isInside := strings.CutPrefix(line, foldedPrefix)
+			if !isInside || !matcher.matches(relative) {
+				continue
+			}
+			if files == nil {
+				files = b.listFiles()
+			}
+			file := files[lineIndex]
+			if file.Path < from || !strings.HasPrefix(file.Path, prefix) {
+				continue
+			}
+			if len(page.Matches) == limit {
+				page.NextFrom = file.Path
+				return page
+			}
+			file.Path = prefix + query.findShortestMatch(file.Path[len(prefix):])
+			if page.Matches = append(page.Matches, file); strings.HasSuffix(file.Path, "/") {
+				from = manifest.NewPrefixRange(file.Path).End
+			}
+		}
+	}
+	return page
+}
