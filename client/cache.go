@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/blockcache"
@@ -34,6 +35,10 @@ func NewCache(c *Client, options CacheOptions) (*Cache, error) {
 	}
 	return &Cache{c, archive, archive.NewReader()}, nil
 }
+
+// NewSiteHandler returns the handler of the routes /v1/site-spans/ and /v1/site-query, which make a server the site cache of other
+// clients: see Options.SiteCacheURL. The client of cache must have no site cache itself. Clients also send HEAD /healthz, and accept any status.
+func NewSiteHandler(cache *Cache) http.Handler { return cache.archive.NewSiteHandler() }
 
 // OpenSnapshot is [Client.OpenSnapshot] with this cache.
 func (c *Cache) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Snapshot, error) {

@@ -41,12 +41,20 @@ type Options struct {
 	// and may miss other commands that have returned after Open, for up to 2.5 s. It is off because a
 	// long-lived reader must see those. See journal/freshness-quorum-and-nonces.md.
 	IsOneCommand bool
+	// SiteCacheURL names a `mirrormesh gateway` through which the client reads files and manifest pages, verifying both. While that fails,
+	// the client reads from the mirrors. The default is the value of SiteCacheVariable. NoSiteCache selects none.
+	SiteCacheURL string
+	// OnSiteCacheError, if set, is called when the site cache begins to fail. It must not block.
+	OnSiteCacheError func(error)
 	// TLS overrides the system's roots for https servers.
 	TLS *tls.Config
 	// DialContext, if set, opens every TCP connection, for example from a chosen local address.
 	// It replaces the default, which refuses the private addresses that a public archive's mirrors name.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
+
+// SiteCacheVariable is the environment variable with the default of Options.SiteCacheURL. NoSiteCache is a value of either.
+const SiteCacheVariable, NoSiteCache = "MIRRORMESH_SITE_CACHE", "none"
 
 // Epoch describes a certified epoch.
 type Epoch struct {

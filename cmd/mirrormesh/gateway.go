@@ -1,12 +1,16 @@
 package main
 
 import (
+	"errors"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
@@ -15,8 +19,8 @@ import (
 
 func init() { registerCommand(newGatewayCommand) }
 
-// redirectManifestCacheBytes holds the whole manifest of several million files.
-const redirectManifestCacheBytes = 1 << 30
+// gatewayManifestCacheBytes holds the whole manifest of several million files.
+const gatewayManifestCacheBytes = 1 << 30
 
 type gatewayOptions struct {
 	public                           config.Public
@@ -43,6 +47,7 @@ func newGatewayCommand(global *globalOptions) *cobra.Command {
 		Short: "Serve the archive over HTTP and S3 on this machine, verifying every byte",
 		Long: `gateway lets curl, wget, rclone, S3 clients and browsers read the archive without trusting any mirror.
 It verifies each path against a certified epoch and each byte against the file's hash.
+It is also the site cache of every client whose MIRRORMESH_SITE_CACHE has its URL.
 
 With --redirect it is the archive's stable address instead: it sends each download to a near,
 verified mirror. A redirected client trusts that mirror, unless it checks the hash itself.`,
@@ -56,8 +61,9 @@ verified mirror. A redirected client trusts that mirror, unless it checks the ha
 				return err
 			}
 			surviveClosedLog()
+			global.manifestCacheBytes = gatewayManifestCacheBytes
 			if options.redirects {
-				global.manifestCacheBytes = redirectManifestCacheBytes
+				global.siteCacheURL = model.NoSiteCache
 			}
 			return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 				return runGateway(command, global, &options, archive)
@@ -85,6 +91,23 @@ func configureResponseFiles() cache.Config {
 		return cache.Config{} // Such responses are then sent in small parts.
 	}
 	return cache.Config{Directory: filepath.Join(directory, "pieces"), GetSpareBytes: func() int64 { return 256 << 20 }}
+}
+
+// openSiteHandler returns the handler that serves other clients, and a function that ends it. It always reads from the mirrors,
+// since MIRRORMESH_SITE_CACHE may name this gateway.
+func openSiteHandler(global globalOptions, cache *client.Cache, size cacheSize, diagnostics io.Writer) (_ http.Handler, closeClient func() error, err error) {
+	if os.Getenv(model.SiteCacheVariable) == "" {
+		return client.NewSiteHandler(cache), func() error { return nil }, nil
+	}
+	global.siteCacheURL = model.NoSiteCache
+	archive, err := global.openClient(diagnostics)
+	if err != nil {
+		return nil, nil, err
+	}
+	if cache, err = openCache(archive, size, diagnostics); err != nil {
+		return nil, nil, errors.Join(err, archive.Close())
+	}
+	return client.NewSiteHandler(cache), archive.Close, nil
 }
 
 // listServerURLs returns --server, if it is set, and then the servers of the archive file, with the guard that trusts them.

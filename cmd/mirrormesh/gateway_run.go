@@ -19,6 +19,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/sitecache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/datasets"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
@@ -40,7 +41,7 @@ type gatewayProcess struct {
 	metrics  *prometheus.Registry
 }
 
-func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive *client.Client, serverURLs []string, guard *dialguard.Guard) (*gatewayProcess, error) {
+func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive *client.Client, cache *client.Cache, site http.Handler, serverURLs []string, guard *dialguard.Guard) (*gatewayProcess, error) {
 	p := &gatewayProcess{metrics: prometheus.NewRegistry()}
 	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
@@ -49,10 +50,6 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 		return nil, newUsageError("--trusted-proxy: %v", err)
 	}
 	certificates, err := publictls.New(command.Context(), options.public, "", logger)
-	if err != nil {
-		return nil, err
-	}
-	cache, err := openCache(archive, options.cacheSize, command.ErrOrStderr())
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +69,9 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 		})
 		settings.Selector = p.selector
 		routes.HandleFunc("GET /archive.json", p.selector.ServeArchiveFile)
+	} else {
+		routes.Handle("POST "+sitecache.QueryRoute, site)
+		settings.Streamed = map[string]http.Handler{sitecache.SpansRoute: site}
 	}
 	if p.server, err = gateway.New(settings); err != nil {
 		return nil, err
@@ -116,7 +116,16 @@ func runGateway(command *cobra.Command, global *globalOptions, options *gatewayO
 	if err != nil {
 		return err
 	}
-	process, err := newGatewayProcess(command, options, archive, serverURLs, guard)
+	cache, err := openCache(archive, options.cacheSize, command.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	site, closeSite, err := openSiteHandler(*global, cache, options.cacheSize, command.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = closeSite() }() // The other client reports a checkpoint that cannot be saved.
+	process, err := newGatewayProcess(command, options, archive, cache, site, serverURLs, guard)
 	if err != nil {
 		return err
 	}

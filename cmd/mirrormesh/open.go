@@ -47,6 +47,7 @@ func (g *globalOptions) openClient(diagnostics io.Writer) (*client.Client, error
 	options.OnUnconfirmed = func(epoch client.Epoch) {
 		printLine(diagnostics, "warning: epoch %d is unconfirmed: the server that answered is cut off from the voters, so a later epoch may exist", epoch.Number)
 	}
+	options.SiteCacheURL, options.OnSiteCacheError = g.siteCacheURL, func(err error) { printLine(diagnostics, "warning: %v", err) }
 	return client.Open(archiveFile, options)
 }
 

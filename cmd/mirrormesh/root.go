@@ -39,6 +39,8 @@ type globalOptions struct {
 	manifestCacheBytes int64
 	// listingName is client.Options.ListingName.
 	listingName string
+	// siteCacheURL is client.Options.SiteCacheURL.
+	siteCacheURL string
 	// noWait is client.Options.NoWait.
 	noWait bool
 	// isOneCommand is client.Options.IsOneCommand. Commands that change the archive set it.

@@ -45,7 +45,13 @@ func NewArchive(c *session.Client, cache *blockcache.Cache) *Archive {
 }
 
 // NewReader returns a Reader with read-ahead.
-func (a *Archive) NewReader() *Reader { return NewReader(a, blockcache.Claims{Cache: a.Cache}) }
+func (a *Archive) NewReader() *Reader {
+	claims := blockcache.Claims{Cache: a.Cache}
+	if a.Site != nil {
+		claims.Namespace = 1 // The site cache may use the same file, and must not wait for its own reader.
+	}
+	return NewReader(a, claims)
+}
 
 // CheckFile implements [Source].
 func (a *Archive) CheckFile(ctx context.Context, file model.File) error {

@@ -14,6 +14,12 @@ import (
 
 var _ model.ContentAt = (*fileContent)(nil)
 
+// fetchedBytes are from the mirrors or the site cache.
+type fetchedBytes interface {
+	io.WriterTo
+	Release()
+}
+
 // fileContent is one request of StreamFiles, and the argument of its Receive.
 type fileContent struct {
 	reader   *fileReader
@@ -23,7 +29,7 @@ type fileContent struct {
 	// err fails the file before any byte.
 	err error
 	// fetched is set for a file of up to a piece, before arrived is closed. That is nil unless the file waits for its turn.
-	fetched *download.Fetched
+	fetched fetchedBytes
 	arrived chan struct{}
 }
 
@@ -38,7 +44,7 @@ func (f *fileContent) addSources() download.Request {
 	return transfer
 }
 
-func (f *fileContent) takeResult(fetched *download.Fetched) {
+func (f *fileContent) takeResult(fetched fetchedBytes) {
 	if f.fetched = fetched; f.arrived != nil {
 		close(f.arrived)
 	} else {
@@ -90,18 +96,25 @@ func (f *fileContent) WriteTo(output io.Writer) (byteCount int64, err error) {
 	case f.fetched != nil:
 		byteCount, err = f.fetched.WriteTo(output)
 	default:
+		if byteCount, err = f.reader.client.Site.Read(f.reader.ctx, newSiteSpan(f.request.File, f.transfer), output); err != nil || byteCount == f.transfer.Length {
+			return byteCount, err
+		}
+		waitForHolderMap(f.reader)
+		rest := f.addSources()
+		rest.Offset, rest.Length = rest.Offset+byteCount, rest.Length-byteCount
 		var result download.Result
-		result, err = f.reader.client.Downloader.Read(f.reader.ctx, f.addSources(), output)
-		byteCount = result.ByteCount
+		result, err = f.reader.client.Downloader.Read(f.reader.ctx, rest, output)
+		byteCount += result.ByteCount
 	}
 	return f.finishRead(byteCount, err, output)
 }
 
 // WriteToAt implements [model.ContentAt].
 func (f *fileContent) WriteToAt(output io.WriterAt) (prefixBytes int64, err error) {
-	if f.err != nil || f.transfer.Length <= download.PieceSize {
+	if f.err != nil || f.transfer.Length <= download.PieceSize || f.reader.client.Site.IsUsable() {
 		return f.WriteTo(io.NewOffsetWriter(output, f.transfer.Offset))
 	}
+	waitForHolderMap(f.reader)
 	prefixBytes, err = f.reader.queue.ReadAt(f.addSources(), output)
 	return f.finishRead(prefixBytes, err, io.NewOffsetWriter(output, f.transfer.Offset+prefixBytes))
 }

@@ -11,13 +11,14 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/sitecache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
 	// maxPendingCount bounds the files of one call that are requested and not yet received.
 	maxPendingCount = 8192
-	// maxOrderedBytes bounds the bytes of those files if they are received in order.
+	// maxOrderedBytes bounds the bytes of those files if they are received in order, or come from the site cache.
 	maxOrderedBytes      = 64 << 20
 	defaultReceiverCount = 64
 )
@@ -27,6 +28,8 @@ type fileReader struct {
 	ctx    context.Context
 	client *session.Client
 	queue  *download.Queue
+	// siteQueue is nil without a site cache.
+	siteQueue *sitecache.Queue
 	// pending has maxOrderedBytes, of which each file takes its cost. That is at least minCost.
 	pending   *semaphore.Weighted
 	minCost   int64
@@ -53,6 +56,10 @@ func StreamFiles(ctx context.Context, c *session.Client, requests iter.Seq2[mode
 		fetched: make(chan *fileContent, maxPendingCount), streamed: make(chan *fileContent, maxPendingCount),
 	}
 	defer r.queue.Close()
+	if c.Site != nil {
+		r.siteQueue = c.Site.StartQueue(ctx)
+		defer r.siteQueue.Close()
+	}
 	finished := make(chan struct{})
 	for index := range receiverCount {
 		files := []chan *fileContent{r.streamed, r.fetched}[index%2]
@@ -78,15 +85,21 @@ func (r *fileReader) requestFiles(requests iter.Seq2[model.FileRequest, error]) 
 		file.transfer, file.err = newDownloadRequest(request.File, model.ReadOptions{Range: request.Range})
 		isStreamed := file.err == nil && file.transfer.Length > download.PieceSize
 		isFetched := file.err == nil && file.transfer.Length > 0 && !isStreamed
+		usesSite := isFetched && r.client.Site.IsUsable()
+		if usesSite || (r.isOrdered && isFetched) {
+			file.cost = max(file.cost, file.transfer.Length)
+		}
 		if r.isOrdered && isFetched {
-			file.cost, file.arrived = max(file.cost, file.transfer.Length), make(chan struct{})
+			file.arrived = make(chan struct{})
 		}
 		if err := r.pending.Acquire(r.ctx, file.cost); err != nil {
 			return err
 		}
 		session.WaitForTask(r.ctx, holderMapDone)
-		if isFetched {
-			r.queue.Fetch(file.addSources(), r.isOrdered, file.takeResult)
+		if usesSite {
+			fetchFromSite(r, file)
+		} else if isFetched {
+			fetchFromMirrors(r, file)
 		}
 		if r.isOrdered || isStreamed {
 			r.streamed <- file
@@ -95,6 +108,28 @@ func (r *fileReader) requestFiles(requests iter.Seq2[model.FileRequest, error]) 
 		}
 	}
 	return nil
+}
+
+func fetchFromSite(r *fileReader, file *fileContent) {
+	r.siteQueue.Fetch(newSiteSpan(file.request.File, file.transfer), func(fetched *sitecache.Fetched) {
+		if fetched != nil {
+			file.takeResult(fetched)
+		} else if r.ctx.Err() == nil {
+			fetchFromMirrors(r, file)
+		}
+	})
+}
+
+func fetchFromMirrors(r *fileReader, file *fileContent) {
+	waitForHolderMap(r)
+	r.queue.Fetch(file.addSources(), r.isOrdered, func(fetched *download.Fetched) { file.takeResult(fetched) })
+}
+
+// waitForHolderMap precedes a request to the mirrors by a client with a site cache, which has had no need for the map.
+func waitForHolderMap(r *fileReader) {
+	if r.siteQueue != nil && r.client.Holders.Load() == nil {
+		session.WaitForTask(r.ctx, r.client.RequestHolderMap())
+	}
 }
 
 func (r *fileReader) receiveFiles(files <-chan *fileContent, finished <-chan struct{}) error {

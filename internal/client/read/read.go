@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/slicemap"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/sitecache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/renewal"
@@ -101,6 +102,15 @@ func readResolved(ctx context.Context, c *session.Client, request lookup, resolv
 	if err != nil || transfer.Length == 0 {
 		return result, err
 	}
+	if resolved.relay == nil && c.Site.IsUsable() {
+		if result.ByteCount, err = c.Site.Read(ctx, newSiteSpan(resolved.file, transfer), output); result.ByteCount > 0 {
+			result.MirrorURL = c.Site.URL()
+		}
+		if err != nil || result.ByteCount == transfer.Length {
+			return result, err
+		}
+		transfer.Offset, transfer.Length = transfer.Offset+result.ByteCount, transfer.Length-result.ByteCount
+	}
 	transfer.Mirrors, transfer.Relay, transfer.Locator, transfer.StopsAtRetirement = resolved.mirrors, resolved.relay, &c.Locator, true
 	if len(transfer.Mirrors) == 0 {
 		c.ScheduleRefresh()
@@ -110,6 +120,9 @@ func readResolved(ctx context.Context, c *session.Client, request lookup, resolv
 		transfer.Mirrors = c.Locator.FindCandidates(ctx, transfer.Object) // Once, not for each segment.
 	}
 	var deliveredAt time.Time
+	if result.ByteCount > 0 {
+		deliveredAt = time.Now()
+	}
 	readRest := func() error {
 		part, err := c.Downloader.Read(ctx, transfer, output)
 		result.ByteCount, result.MirrorURL = result.ByteCount+part.ByteCount, cmp.Or(result.MirrorURL, part.Mirror.URL)
@@ -148,6 +161,13 @@ func readResolved(ctx context.Context, c *session.Client, request lookup, resolv
 		}
 		transfer.StopsAtRetirement = false
 	}
+}
+
+func newSiteSpan(file model.File, transfer download.Request) sitecache.Span {
+	if file.AddedEpoch == 0 {
+		file.Path = ""
+	}
+	return sitecache.Span{Path: file.Path, AddedEpoch: file.AddedEpoch, ID: file.BLAKE3, Size: file.Size, Offset: transfer.Offset, Length: transfer.Length}
 }
 
 func newDownloadRequest(file model.File, options model.ReadOptions) (download.Request, error) {

@@ -29,9 +29,10 @@ const (
 // ErrCallTimeout ends a request that exceeds [CallTimeout].
 var ErrCallTimeout = fmt.Errorf("no complete answer within timeout=%v: %w", CallTimeout, os.ErrDeadlineExceeded)
 
+// newHTTPClient takes no guard for a host that the user has named.
 func newHTTPClient(options model.Options, guard *dialguard.Guard) *http.Client {
 	findProxy := http.ProxyFromEnvironment
-	if options.DialContext == nil {
+	if options.DialContext == nil && guard != nil {
 		options.DialContext, findProxy = guard.WrapDialer(net.Dialer{}), guard.FindProxy
 	}
 	return &http.Client{
@@ -90,11 +91,15 @@ func (b *timedBody) Read(data []byte) (int, error) {
 }
 
 // callQuery sends an encoded query and returns the encoded answer. A small one travels over the
-// downloader's connections, on the calling goroutine: net/http would wake three more.
+// downloader's connections, on the calling goroutine: net/http would wake three more. A target without a URL is the site cache.
 func (c *Client) callQuery(ctx context.Context, target *Server, query []byte, pending *PendingQuery) (answer []byte, relay *download.Relay, err error) {
 	parameters, maxBytes := protocol.RoutingParameter, pending.query.GetMaxAnswerBytes()
 	if pending.Nonce != nil {
 		parameters = protocol.FormatNonceParameters(*pending.Nonce)
+	}
+	if target.URL == "" {
+		answer, err = c.Site.SendQuery(ctx, query, maxBytes)
+		return answer, nil, err
 	}
 	if len(query) > protocol.MaxSmallQueryBytes {
 		answer, err = c.CallTarget(ctx, target, http.MethodPost, protocol.QueryRoute+"?"+parameters, query, maxBytes)

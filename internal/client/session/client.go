@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/pagefile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/sitecache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -37,16 +38,18 @@ type Client struct {
 	Genesis    membership.Genesis
 	HTTPClient *http.Client
 	Downloader *download.Downloader
-	Servers    *serverList
-	Epochs     *epochTracker
-	Pages      *pageCache
-	Holders    atomic.Pointer[holderMap]
-	Members    atomic.Pointer[membership.Membership]
-	refresher  refresher
-	Freshness  freshnessKeeper
-	SkipsWait  bool
-	Locator    locator
-	discovery  discovery
+	// Site is nil without a site cache.
+	Site      *sitecache.Client
+	Servers   *serverList
+	Epochs    *epochTracker
+	Pages     *pageCache
+	Holders   atomic.Pointer[holderMap]
+	Members   atomic.Pointer[membership.Membership]
+	refresher refresher
+	Freshness freshnessKeeper
+	SkipsWait bool
+	Locator   locator
+	discovery discovery
 	// Lookups holds the queries that reads share, by the hash of the page or the file that they lack, or CertificateKey.
 	Lookups flightGroup
 	// DigestLookupSlots has maxDigestLookupCount slots.
@@ -81,6 +84,9 @@ func New(file *trustfile.File, options model.Options) (*Client, error) {
 		SkipsWait:  options.NoWait,
 		Pages:      newPageCache(options.CacheBytes),
 	}
+	if c.Site, err = newSiteClient(c.ArchiveID, options); err != nil {
+		return nil, err
+	}
 	c.Members.Store(c.Genesis.Members)
 	guard.ListVoterPrefixes = c.ListVoterPrefixes
 	c.Downloader = download.New(download.Options{
@@ -114,6 +120,7 @@ func (c *Client) Close() error {
 	c.closeMutex.Unlock()
 	c.background.Wait()
 	c.Downloader.Close()
+	c.Site.Close()
 	c.Pages.File.Close()
 	c.HTTPClient.CloseIdleConnections()
 	var distances []protocol.Distance

@@ -147,8 +147,11 @@ func (c *Client) FindCachedMirrors(id identity.Hash) []download.Mirror {
 // DiscoverServers implements client.Client.DiscoverServers.
 func (c *Client) DiscoverServers() { c.ScheduleRefresh() }
 
-// ScheduleRefresh counts a read, and starts a background refresh if one is due.
+// ScheduleRefresh counts a read, and starts a background refresh if one is due. A reader of a site cache needs no map.
 func (c *Client) ScheduleRefresh() {
+	if c.Site.IsUsable() {
+		return
+	}
 	dueAt := c.refresher.dueAt.Load()
 	if (dueAt == nil && c.refresher.readCount.Add(1) < holderMapReadCount) || (dueAt != nil && time.Until(*dueAt) > 0) {
 		return
@@ -160,8 +163,13 @@ func (c *Client) ScheduleRefresh() {
 	}
 }
 
+var closedChannel = func() chan struct{} { channel := make(chan struct{}); close(channel); return channel }()
+
 // RequestHolderMap is [Client.ScheduleRefresh] before many reads. The result is closed once the first map has arrived or failed.
 func (c *Client) RequestHolderMap() <-chan struct{} {
+	if c.Site.IsUsable() {
+		return closedChannel
+	}
 	c.refresher.readCount.Add(holderMapReadCount)
 	c.ScheduleRefresh()
 	return c.refresher.firstAttempt.Done()

@@ -56,7 +56,9 @@ type PendingQuery struct {
 	Local *View
 	// isCovered means that a certificate covered base when the query began.
 	isCovered bool
-	Plan      AskPlan
+	// acceptsBase means that an answer under base is as good as one under a later root.
+	acceptsBase bool
+	Plan        AskPlan
 	// Nonce, if set, asks for the server's signed statement.
 	Nonce *protocol.Nonce
 }
@@ -93,7 +95,7 @@ func (c *Client) SendQuery(ctx context.Context, target *Server, pending *Pending
 		}
 		encodedQuery := signing.Encode(query)
 		data, relay, err := c.callQuery(ctx, target, encodedQuery, pending)
-		if refusal, ok := errors.AsType[*download.StatusError](err); ok && refusal.Status == http.StatusServiceUnavailable {
+		if refusal, ok := errors.AsType[*download.StatusError](err); ok && refusal.Status == http.StatusServiceUnavailable && target.URL != "" {
 			c.discovery.sourceURL.Store(&target.URL)
 		}
 		if err != nil {
@@ -127,11 +129,11 @@ func (c *Client) SendQuery(ctx context.Context, target *Server, pending *Pending
 			return nil, wrapVerificationError(err)
 		}
 		result.IsFresh = pending.isCovered || proof != nil
-		if query.Fresh && proof == nil {
+		if query.Fresh && proof == nil && target.URL != "" {
 			target.Call.IsUnconfirmed = true
 			c.discovery.sourceURL.Store(&target.URL)
 		}
-		if answer.Routing != nil {
+		if answer.Routing != nil && target.URL != "" {
 			c.applyRouting(target.URL, answer.Routing, result.FirstEntry().Object.ID)
 			result.acceptRelay(relay, answer.Routing.Relay)
 		}
@@ -203,6 +205,11 @@ func (c *Client) AskQuery(ctx context.Context, query protocol.Query) (*View, err
 
 // AskPending returns the first valid answer to pending. If c knows only its seeds and they refuse, it asks the servers that they name.
 func (c *Client) AskPending(ctx context.Context, pending *PendingQuery) (*View, error) {
+	if c.Site.IsUsable() {
+		if result := askSite(ctx, c, pending); result != nil {
+			return result, nil
+		}
+	}
 	call := func(ctx context.Context, target *Server) (*View, error) { return c.SendQuery(ctx, target, pending) }
 	hadOnlySeeds := c.Servers.learned.Load() == nil
 	result, err := AskFirst(ctx, c, pending.Plan, call)
@@ -236,6 +243,7 @@ func (c *Client) ContinueWalk(ctx context.Context, query protocol.Query, previou
 		}
 	}
 	pending := c.PrepareQuery(query, c.Checkpoint(), heldPages)
+	pending.acceptsBase = true
 	result, err := pending.Local, error(nil)
 	if result == nil {
 		result, err = c.AskPending(ctx, pending)

@@ -58,6 +58,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// Fallback serves every other route.
 	Fallback http.Handler
+	// Streamed serves the GETs under each prefix, with responses of any size.
+	Streamed map[string]http.Handler
 	// TLS, if set, makes Serve speak HTTPS.
 	TLS *tls.Config
 }
@@ -103,8 +105,12 @@ func New(config Config) (*Gateway, error) {
 	serviceRoute := newPlainRoute("", func(r *plain.Request, path string) error {
 		return s3.ServeService(r, strings.TrimPrefix(path, pathPrefix))
 	})
+	routes := listRoutes(g.Objects, files, config.FindTag)
+	for prefix, handler := range config.Streamed {
+		routes = append(routes, newStreamedRoute(prefix, handler))
+	}
 	g.Server = httpserver.New(httpserver.Config{
-		Routes: listRoutes(g.Objects, files, config.FindTag), Fallback: config.Fallback, PathPrefix: pathPrefix,
+		Routes: routes, Fallback: config.Fallback, PathPrefix: pathPrefix,
 		FindOtherRoute: func(r *httpserver.Request) *httpserver.Route {
 			if plain.NewRequest(r).IsS3Client {
 				return &serviceRoute

@@ -94,13 +94,15 @@ func (b *batchResponse) readSpan(requested ObjectSpan) (*spanResponse, error) {
 			return response, fmt.Errorf("read %s: %w", object.ID, err)
 		}
 	}
-	if err := verifySpan(requested, proof, response.buffer.data); err != nil {
+	if err := VerifySpan(requested, proof, response.buffer.data); err != nil {
 		return response, &wrongBytesError{span.Offset, err}
 	}
+	reportProof(b.call, requested, proof)
 	return response, nil
 }
 
-func verifySpan(requested ObjectSpan, proof, data []byte) error {
+// VerifySpan checks the proof and the bytes that a batch has for requested.
+func VerifySpan(requested ObjectSpan, proof, data []byte) error {
 	object, span := requested.Object, requested.Span
 	if span.Length == object.Size {
 		return content.VerifyBytes(object.ID, data)

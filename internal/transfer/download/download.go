@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -67,6 +68,9 @@ type Options struct {
 // Downloader reads objects and remembers how each mirror behaved. It is safe
 // for concurrent use.
 type Downloader struct {
+	// OnProof, if set, is called with each span proof that has been verified, from any goroutine. It must not retain the proof.
+	OnProof atomic.Pointer[func(ObjectSpan, []byte)]
+
 	options Options
 	pool    *connectionPool
 	// readAheadSlots bounds the pieces in memory beyond the first of each read.

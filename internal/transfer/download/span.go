@@ -55,11 +55,18 @@ func (s *spanResponse) readResponse(header responseHeader, body io.Reader) error
 	if err != nil {
 		return &wrongBytesError{span.Offset, err}
 	}
+	reportProof(s.call, ObjectSpan{object, span}, s.proof.data)
 	err = s.readGroups(body, verifier)
 	if err != nil {
 		s.call.updateAttempt(func(time.Time) { s.trimBuffer() })
 	}
 	return err
+}
+
+func reportProof(call *Call, verified ObjectSpan, proof []byte) {
+	if onProof := call.downloader.OnProof.Load(); onProof != nil && len(proof) > 0 {
+		(*onProof)(verified, proof)
+	}
 }
 
 // trimBuffer keeps only the verified bytes, so that the failed responses of a piece do not each retain its length.

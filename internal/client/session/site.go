@@ -1,0 +1,116 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/sitecache"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+// maxSiteFetchCount bounds the fetches, its own and those of other queries, after which a site cache has the pages of one query.
+const maxSiteFetchCount = 16
+
+// newSiteClient returns nil without a site cache.
+func newSiteClient(archiveID signing.Hash, options model.Options) (*sitecache.Client, error) {
+	text := cmp.Or(options.SiteCacheURL, os.Getenv(model.SiteCacheVariable))
+	if text == "" || text == model.NoSiteCache {
+		return nil, nil
+	}
+	url, err := trustfile.ParseServerURL(text)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", model.ErrInvalidArgument, model.SiteCacheVariable, err)
+	}
+	transport := newHTTPClient(options, nil).Transport.(*http.Transport)
+	return sitecache.New(sitecache.Config{URL: url, ArchiveID: archiveID, Transport: transport, OnError: options.OnSiteCacheError}), nil
+}
+
+// askSite returns the site cache's answer to pending, or nil. The site cache adds only pages under a root that the client
+// names, and relays the rest of a query. An epoch from it counts only with a freshness certificate, so it cannot hold a client back.
+func askSite(ctx context.Context, c *Client, pending *PendingQuery) *View {
+	query := pending.query
+	isPinned := query.Pinned || pending.acceptsBase
+	needsServer := pending.Nonce != nil || query.WithHolderMap || query.WithDirectory || query.WithWaits
+	if needsServer || (!isPinned && !query.Fresh && !pending.isCovered) {
+		return nil
+	}
+	target, hasWalk := &Server{Call: new(download.Call)}, len(query.Paths) > 0 || query.Scan != nil || query.Rows != nil
+	newest := &View{Header: pending.base.Header, IsFresh: pending.isCovered}
+	// The pages under the base answer a lookup in a past epoch, unless the caller has those and asks for later changes.
+	if isPast := query.AsOf != 0 && pending.Local == nil && !query.Fresh && !query.Newest; !isPinned && !isPast {
+		relayed := c.PrepareQuery(protocol.Query{Newest: true, Fresh: query.Fresh, Digest: query.Digest, WithMembership: query.WithMembership}, pending.base, nil)
+		relayed.isCovered = pending.isCovered
+		var err error
+		if newest, err = c.SendQuery(ctx, target, relayed); err != nil || !newest.IsFresh {
+			return nil
+		}
+		if !hasWalk {
+			return newest
+		}
+	}
+	walk := protocol.Query{Pinned: true, AsOf: query.AsOf, Paths: query.Paths, Scan: query.Scan, Rows: query.Rows}
+	pinned := c.PrepareQuery(walk, certificate.Checkpoint{Header: newest.Header}, pending.knownPages)
+	result := pinned.Local
+	if result == nil {
+		if result, _ = c.SendQuery(ctx, target, pinned); result == nil {
+			return nil
+		}
+	}
+	return &View{Header: newest.Header, Trace: result.Trace, IsFresh: newest.IsFresh, Answer: protocol.Answer{Membership: newest.Answer.Membership}}
+}
+
+// AnswerForSite returns the encoded answer of a site cache to query. Concurrent queries that lack one page fetch it once.
+func AnswerForSite(ctx context.Context, c *Client, query protocol.Query) ([]byte, error) {
+	if !query.Pinned {
+		return relayQuery(ctx, c, query)
+	}
+	base := certificate.Checkpoint{Header: certificate.Header{Epoch: query.Epoch, ManifestRoot: query.Root, TableRoot: query.Root}}
+	for fetchCount := 0; ; fetchCount++ {
+		trace, err := query.Walk(manifest.Tree{Root: query.Root, Source: c.Pages})
+		if err == nil {
+			return signing.Encode(protocol.Answer{Pages: trace.NewPages}), nil
+		}
+		missing, isMissing := errors.AsType[*manifest.MissingPageError](err)
+		if !isMissing || fetchCount == maxSiteFetchCount {
+			return nil, err
+		}
+		done, finish := c.Lookups.Join(missing.Hash)
+		if finish == nil {
+			WaitForTask(ctx, done)
+			continue
+		}
+		if pending := c.PrepareQuery(query, base, trace.Pages); pending.Local == nil {
+			_, err = c.AskPending(ctx, pending)
+		} else {
+			err = nil
+		}
+		if finish(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// relayQuery returns one server's unverified answer.
+func relayQuery(ctx context.Context, c *Client, query protocol.Query) ([]byte, error) {
+	encoded, pending := signing.Encode(query), &PendingQuery{query: query}
+	return AskFirst(ctx, c, AskPlan{IsSmall: true}, func(ctx context.Context, target *Server) ([]byte, error) {
+		data, _, err := c.callQuery(ctx, target, encoded, pending)
+		if err != nil {
+			return nil, err
+		}
+		answer, err := protocol.ParseAnswer(data)
+		target.Call.IsUnconfirmed = query.Fresh && !answer.IsPartial && answer.Freshness == nil
+		answer.Routing = nil // Its hints are about the site cache's servers.
+		return signing.Encode(answer), err
+	})
+}
