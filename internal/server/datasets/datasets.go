@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -60,9 +59,9 @@ type Config struct {
 	FindDownloadURL func() string
 	// UsesTLS is set if the listener of a gateway does.
 	UsesTLS bool
-	// IndexesAtStart builds the index before the first search. It costs a copy of the manifest and of every
-	// description, so only the stable address sets it. See journal/data-set-pages.md.
-	IndexesAtStart bool
+	// IsStableAddress builds the index before the first search. A mirror does not, since that costs seconds of CPU
+	// and a read of every description at each start. See journal/data-set-pages.md.
+	IsStableAddress bool
 }
 
 // Site is safe for concurrent use.
@@ -76,8 +75,11 @@ type Site struct {
 // Register adds the routes of a Site, which needs [Site.Run] and [webpage.RegisterAssets].
 func Register(routes *http.ServeMux, config Config) *Site {
 	s := &Site{config: config, index: search.New(config.History, config.Reader), pages: semaphore.NewWeighted(maxPageCount), searches: searchQueue{
-		slots: semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), maxSearchCount))), budget: rate.NewLimiter(searchMillisPerSecond, searchBurstMillis),
+		slots: semaphore.NewWeighted(1), budget: rate.NewLimiter(searchMillisPerSecond, searchBurstMillis),
 	}}
+	if config.IsStableAddress {
+		s.searches.budget.SetLimit(stableMillisPerSecond)
+	}
 	for _, route := range []string{"/datasets", "/search", "/dashboard/search"} {
 		routes.Handle("GET "+route, s.handlePage(s.buildSearch))
 	}
@@ -90,7 +92,7 @@ func Register(routes *http.ServeMux, config Config) *Site {
 func (s *Site) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
-	if s.config.IndexesAtStart {
+	if s.config.IsStableAddress {
 		running.Go(func() { // After a failure, the first search does this.
 			if epoch, _, err := s.config.Catalog.ConfirmEpoch(ctx); err == nil {
 				if snapshot, err := s.index.WaitForEpoch(ctx, epoch); err == nil {

@@ -22,12 +22,11 @@ import (
 
 const (
 	searchPageSize = 100
-	maxSearchCount = 4
 	// One request scans paths for at most maxSearchDuration, and then links to the rest of the search.
 	maxSearchDuration = 5 * time.Second
-	// All searches together get searchMillisPerSecond, a tenth of a core, after a burst.
-	searchMillisPerSecond = 100
-	searchBurstMillis     = 30_000
+	// All searches together get searchMillisPerSecond, a tenth of a core, after a burst. The stable address sends few files, and gives them a core.
+	searchMillisPerSecond, stableMillisPerSecond = 100, 1000
+	searchBurstMillis                            = 30_000
 )
 
 // searchQueue makes searches wait, in the order of their arrival, for their share of the CPU.
@@ -36,7 +35,8 @@ type searchQueue struct {
 	budget *rate.Limiter
 }
 
-func (q searchQueue) runInTurn(ctx context.Context, scan func()) error {
+// runInTurn charges the duration of scan, and the time on further cores that it returns.
+func (q searchQueue) runInTurn(ctx context.Context, scan func() time.Duration) error {
 	if err := q.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -45,8 +45,8 @@ func (q searchQueue) runInTurn(ctx context.Context, scan func()) error {
 		return context.DeadlineExceeded
 	}
 	startedAt := time.Now()
-	scan()
-	q.budget.ReserveN(time.Now(), int(min(time.Since(startedAt).Milliseconds(), searchBurstMillis)))
+	extraTime := scan()
+	q.budget.ReserveN(time.Now(), int(min((time.Since(startedAt)+extraTime).Milliseconds(), searchBurstMillis)))
 	return nil
 }
 
@@ -99,13 +99,14 @@ func (s *Site) buildSearch(ctx context.Context, current *page) error {
 	}
 	s.index.WaitForDocuments(sourceContext, snapshot)
 	var found search.DataSetMatches
-	err = s.searches.runInTurn(ctx, func() {
+	err = s.searches.runInTurn(ctx, func() time.Duration {
 		if from == "" {
 			found = snapshot.FindDataSets(query, data.Directory)
 		}
 		if data.Text != "" && skippedCount == 0 {
 			data.Paths = snapshot.FindPaths(query, data.Directory, from, searchPageSize, time.Now().Add(maxSearchDuration))
 		}
+		return data.Paths.ExtraTime
 	})
 	data.DataSetCount, data.DataSets = len(found.Matches), found.Matches[min(int(skippedCount), len(found.Matches)):]
 	if len(data.DataSets) > searchPageSize {

@@ -114,7 +114,7 @@ func TestSearchWaitsForItsShareOfTheCPU(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, startedAt := searchQueue{semaphore.NewWeighted(1), rate.NewLimiter(searchMillisPerSecond, searchBurstMillis)}, time.Now()
 		for range 100 {
-			if err := queue.runInTurn(t.Context(), func() { time.Sleep(time.Second) }); err != nil {
+			if err := queue.runInTurn(t.Context(), func() time.Duration { time.Sleep(time.Second / 2); return time.Second / 2 }); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
@@ -30,7 +31,11 @@ func (s *Site) buildSitemap(ctx context.Context, current *page) error {
 	}
 	ownURL := plain.EscapeXML(s.findOwnURL(current.request, address))
 	var parts [][]byte
-	if err := s.searches.runInTurn(ctx, func() { parts = formatSitemapParts(ownURL, snapshot.FindDataSets(search.Query{}, "").Matches) }); err != nil {
+	err = s.searches.runInTurn(ctx, func() time.Duration {
+		parts = formatSitemapParts(ownURL, snapshot.FindDataSets(search.Query{}, "").Matches)
+		return 0
+	})
+	if err != nil {
 		return err
 	}
 	root, entries := "urlset", parts[0]

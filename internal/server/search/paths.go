@@ -5,11 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
@@ -147,58 +145,4 @@ func (m *blockMerger) finish() []*block {
 	m.copyFiles(len(m.unmerged))
 	m.endBlock()
 	return append(m.merged, m.remaining...)
-}
-
-// PathPage is a page of matching paths.
-type PathPage struct {
-	Matches []PathMatch
-	// NextFrom is the first path that the search has not examined, or "" if it is complete.
-	NextFrom string
-}
-
-// FindPaths returns the live paths under directory, starting at from, that match query. It stops at limit matches, or at deadline.
-func (s *Snapshot) FindPaths(query Query, directory, from string, limit int, deadline time.Time) (page PathPage) {
-	prefix, paths := manifest.FormatPrefix(directory), manifest.NewDirectoryRange(directory)
-	foldedPrefix, from := foldText(prefix), max(from, prefix)
-	var folded []byte
-	matcher := pathMatcher{query: query}
-	for index, b := range s.blocks {
-		switch {
-		case paths.IsBefore(b.firstPath):
-			return page
-		case index+1 < len(s.blocks) && s.blocks[index+1].firstPath <= from, !b.mayContain(query.literals):
-			continue
-		case b.firstPath > from && time.Now().After(deadline):
-			page.NextFrom = b.firstPath
-			return page
-		}
-		if folded = decompress(folded, b.folded); !query.hasLiterals(folded) {
-			continue
-		}
-		var files []PathMatch
-		lineIndex := -1
-		for line := range strings.SplitSeq(string(folded[:len(folded)-1]), "\x00") {
-			lineIndex++
-			relative, isInside := strings.CutPrefix(line, foldedPrefix)
-			if !isInside || !matcher.matches(relative) {
-				continue
-			}
-			if files == nil {
-				files = b.listFiles()
-			}
-			file := files[lineIndex]
-			if file.Path < from || !strings.HasPrefix(file.Path, prefix) {
-				continue
-			}
-			if len(page.Matches) == limit {
-				page.NextFrom = file.Path
-				return page
-			}
-			file.Path = prefix + query.findShortestMatch(file.Path[len(prefix):])
-			if page.Matches = append(page.Matches, file); strings.HasSuffix(file.Path, "/") {
-				from = manifest.NewPrefixRange(file.Path).End
-			}
-		}
-	}
-	return page
 }
