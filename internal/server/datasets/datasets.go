@@ -179,6 +179,16 @@ func describeError(err error, logger *slog.Logger) (status int, message string) 
 	return http.StatusServiceUnavailable, publicerror.Describe(err, logger)
 }
 
+// resolve answers in the page's epoch or a later one. On an idle mirror, each Resolve would ask the voters for a certificate again.
+func (s *Site) resolve(ctx context.Context, current *page, reference lookup.Reference) (lookup.File, error) {
+	if replica, ok := s.config.Catalog.(lookup.Replica); ok {
+		if file, epoch, err := replica.ResolveLocally(reference); epoch >= current.Epoch {
+			return file, err
+		}
+	}
+	return s.config.Catalog.Resolve(ctx, reference)
+}
+
 // findOwnURL returns the absolute URL of this site, given the archive's certified address.
 func (s *Site) findOwnURL(request *http.Request, address string) string {
 	scheme := "http://"

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
@@ -49,10 +48,9 @@ type fixture struct {
 	site   *Site
 	ledger *ledgertest.Ledger
 	// contents is keyed by ID, and failures and blocks by path.
-	contents, failures, blocks sync.Map
-	isUnconfirmed              atomic.Bool
-	readCount                  atomic.Int64
-	readLatency                time.Duration
+	contents, failures, blocks   sync.Map
+	isUnconfirmed                atomic.Bool
+	readCount, confirmationCount atomic.Int64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -94,16 +92,14 @@ func (f *fixture) CaughtUp() <-chan struct{} {
 func (f *fixture) FindNewestEpoch(context.Context) (uint64, error) {
 	return f.ledger.Current().Header.Epoch, nil
 }
-func (f *fixture) NewerEpoch() *catchup.NewerEpoch               { return nil }
-func (f *fixture) FindFreshEpoch(context.Context) (uint64, bool) { return 0, !f.isUnconfirmed.Load() }
+func (f *fixture) NewerEpoch() *catchup.NewerEpoch { return nil }
+func (f *fixture) FindFreshEpoch(context.Context) (uint64, bool) {
+	f.confirmationCount.Add(1)
+	return 0, !f.isUnconfirmed.Load()
+}
 
-func (f *fixture) CopyRange(ctx context.Context, file lookup.File, selected content.Span, output io.Writer) error {
+func (f *fixture) CopyRange(_ context.Context, file lookup.File, selected content.Span, output io.Writer) error {
 	f.readCount.Add(1)
-	select {
-	case <-time.After(f.readLatency):
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 	if _, hasFailure := f.failures.Load(file.Path); hasFailure {
 		return errors.New("no holder answers")
 	}

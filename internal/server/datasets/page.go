@@ -86,7 +86,7 @@ func (s *Site) findSources(ctx context.Context, current *page, data *dataSetPage
 	resolveNames := func(names []string, epoch uint64) (found []*source, miss error) {
 		miss = fmt.Errorf("data set %q: %w: no such directory has a %s", data.Directory, lookup.ErrNotFound, strings.Join(description.Names, " or a "))
 		for _, name := range names {
-			switch file, err := s.config.Catalog.Resolve(ctx, lookup.Reference{Path: manifest.FormatPrefix(data.Directory) + name, Epoch: epoch}); {
+			switch file, err := s.resolve(ctx, current, lookup.Reference{Path: manifest.FormatPrefix(data.Directory) + name, Epoch: epoch}); {
 			case err == nil:
 				found = append(found, &source{file: file})
 			case !lookup.IsMiss(err):

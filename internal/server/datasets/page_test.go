@@ -38,6 +38,15 @@ func TestPageShowsEachVersionOfADataSet(t *testing.T) {
 	}
 }
 
+func TestPageAsksForOneFreshnessCertificate(t *testing.T) {
+	f := newFixture(t)
+	f.checkPage(t, "/datasets/polar/ice", http.StatusOK)
+	f.checkPage(t, "/search?q="+strings.Repeat("0", 64), http.StatusOK)
+	if actual := f.confirmationCount.Load(); actual != 2 {
+		t.Errorf("confirmationCount = %d, expected 1 for each of 2 pages", actual)
+	}
+}
+
 func TestVersionFromBeforeTheDescriptionHasAPage(t *testing.T) {
 	f := newFixture(t)
 	f.publish(map[string]string{"late/a": "a"})

@@ -87,7 +87,7 @@ func (s *Site) buildSearch(ctx context.Context, current *page) error {
 		return httpserver.NewStatusError(http.StatusBadRequest, "%v", queryErr)
 	}
 	if data.IsLaterPage = from != "" || skippedCount > 0; !data.IsLaterPage {
-		if data.Hash, err = s.findHash(ctx, data.Text); err != nil {
+		if data.Hash, err = s.findHash(ctx, current, data.Text); err != nil {
 			return err
 		}
 	}
@@ -122,7 +122,7 @@ func (s *Site) buildSearch(ctx context.Context, current *page) error {
 }
 
 // findHash returns nil unless text is a hash of the archive, with or without its algorithm.
-func (s *Site) findHash(ctx context.Context, text string) (*hashMatch, error) {
+func (s *Site) findHash(ctx context.Context, current *page, text string) (*hashMatch, error) {
 	for _, algorithm := range []struct {
 		name string
 		kind lookup.ReferenceKind
@@ -131,10 +131,10 @@ func (s *Site) findHash(ctx context.Context, text string) (*hashMatch, error) {
 		if err != nil {
 			continue
 		}
-		switch file, err := s.config.Catalog.Resolve(ctx, lookup.Reference{Kind: algorithm.kind, Hash: hash}); {
+		switch file, err := s.resolve(ctx, current, lookup.Reference{Kind: algorithm.kind, Hash: hash}); {
 		case err == nil:
 			match := &hashMatch{File: file, Route: algorithm.name + "/" + hash.String()}
-			if live, err := s.config.Catalog.Resolve(ctx, lookup.Reference{Path: file.Path, Epoch: lookup.LatestEpoch}); err == nil && live.Object == file.Object {
+			if live, err := s.resolve(ctx, current, lookup.Reference{Path: file.Path, Epoch: lookup.LatestEpoch}); err == nil && live.Object == file.Object {
 				match.Route = "files/" + httpwire.EscapePath(file.Path)
 			}
 			return match, nil
