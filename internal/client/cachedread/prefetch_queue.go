@@ -49,9 +49,7 @@ func (q *prefetchQueue) getMaxAheadBytes() int64 {
 func (q *prefetchQueue) prefetchRange(file model.File, offset, end int64) int64 {
 	for maxBytes := q.getMaxAheadBytes(); offset < end; {
 		span := content.AlignSpan(file.Size, offset, min(end, findPieceEnd(offset))-offset)
-		if piece, mask := computeMask(file, span); q.cache.FindMissing(piece, mask) == 0 {
-			blockcache.PreloadBlocks(q.cache, piece, mask)
-		} else if !q.queuePiece(file, piece, mask, maxBytes) {
+		if piece, mask := computeMask(file, span); q.cache.FindMissing(piece, mask) != 0 && !q.queuePiece(file, piece, mask, maxBytes) {
 			break
 		}
 		offset = span.End()
