@@ -81,6 +81,9 @@ measure_local_file() {
 	time_step "read from disk" "$(read_file "$disk/local")"
 	time_step "read again" "$(read_file "$disk/local")"
 	rm "$disk/local"
+	cp "$work/files/$large_file" "$work/local" # Like FUSE, tmpfs has pages of 4 KiB.
+	time_step "read from tmpfs" "$(read_file "$work/local")"
+	rm "$work/local"
 }
 
 # measure_case compares every byte or size afterwards, unless the case has timed out.
