@@ -2,7 +2,7 @@
 # Times `mirrormesh mount` beside `rclone mount` with its full cache, from an nginx in the reader's region, on the
 # reference network of data-sets.sh. It needs root, fuse3, nginx and rclone. A cold time includes the start of the mount.
 #
-#	mount.sh [read|cached|tar|ls]...
+#	mount.sh [read|cached|tar|ls|find]...
 #
 # Without MESH_DIRECTORY it starts and deletes a mesh of its own. Another mesh needs the DATA_SETS below.
 set -euo pipefail
@@ -103,8 +103,12 @@ measure_case() {
 		time_step "cold ls -l" --mount "ls -l '$mount_point/flat'" || return 0
 		diff <(cd "$mount_point/flat" && stat -c '%n %s' -- *) <(cd "$work/files/flat" && stat -c '%n %s' -- *)
 		;;
+	find)
+		time_step "cold find" --mount "find '$mount_point/$chunks'" || return 0
+		diff <(cd "$mount_point" && find $chunks | sort) <(cd "$work/files" && find $chunks | sort)
+		;;
 	*)
-		echo "case=$1 must be read, cached, tar or ls" >&2
+		echo "case=$1 must be read, cached, tar, ls or find" >&2
 		exit 2
 		;;
 	esac
@@ -129,7 +133,7 @@ END
 "$data_sets" exec "$REGION-mirror" nginx -c "$work/nginx.conf" &
 nginx_pid=$!
 
-(($# > 0)) || set -- cached tar ls
+(($# > 0)) || set -- cached tar ls find
 for _ in $(seq "$REPEATS"); do
 	for case_name in "$@"; do
 		for program in $PROGRAMS; do

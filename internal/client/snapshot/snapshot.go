@@ -35,6 +35,7 @@ type Snapshot struct {
 
 	client *session.Client
 	reader *cachedread.Reader
+	walk   *walkAhead
 }
 
 // Open implements client.Client.OpenSnapshot.
@@ -54,7 +55,7 @@ func Open(ctx context.Context, c *session.Client, reader *cachedread.Reader, opt
 	}
 	epoch, err := c.SelectEpoch(ctx, options.Epoch)
 	reader.Order.RecordTree(cachedread.Tree{Directory: directory, Epoch: epoch.Number})
-	return Snapshot{ctx, epoch, directory, c, reader}, err
+	return Snapshot{ctx, epoch, directory, c, reader, new(walkAhead)}, err
 }
 
 // Walk implements client.Snapshot.Walk.
@@ -148,6 +149,7 @@ func (s Snapshot) ReadDir(name string) (entries []fs.DirEntry, _ error) {
 	if err != nil {
 		return nil, newPathError("readdir", name, err)
 	}
+	s.walk.recordListing(s, archivePath, len(entries))
 	// The manifest sorts a subdirectory by its name with a slash.
 	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 	return entries, nil
