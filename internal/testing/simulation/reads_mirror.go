@@ -173,6 +173,7 @@ func (m *readMirror) offersRelay(object content.Object) bool {
 }
 
 func (m *readMirror) sendBody(request *readRequest) {
+	request.recoveryRate = m.filler.stalls.drawLoss(m.world.readerRandom, request.size)
 	request.flow = m.queue.NewFlow(m.world.getTime(), request.describeResponse(), request)
 	m.continueBody(request)
 }
@@ -193,13 +194,19 @@ func (m *readMirror) continueBody(request *readRequest) {
 	case byteCount == 0:
 		m.requestGrant(request)
 	default:
+		var recoveryTime time.Duration
+		if request.recoveryRate > 0 {
+			byteCount = min(byteCount, int64(w.segmentBytes))
+			recoveryTime = computeLinkTime(byteCount, request.recoveryRate)
+		}
 		request.sentBytes += byteCount
 		w.sentBytes += byteCount
 		m.linkBusyUntil = max(m.linkBusyUntil, w.now) + computeLinkTime(byteCount, float64(m.LinkMbit)*bytesPerMegabit)
-		w.runAfter(max(m.linkBusyUntil, request.computeWindowTime())-w.now+request.roundTrip/2, func() { request.enterReaderLink(byteCount) })
+		departure := max(m.linkBusyUntil, request.computeWindowTime()) - w.now + recoveryTime
+		w.runAfter(departure+request.roundTrip/2, func() { request.enterReaderLink(byteCount) })
 		if request.sentBytes < request.size {
 			backlog := request.job.reader.linkBusyUntil - w.now - readerBufferTime
-			w.runAfter(max(backlog, 0)+computeLinkTime(byteCount, request.job.reader.linkRate)/2, func() { m.continueBody(request) })
+			w.runOnMachine(m.filler.readerLink, max(backlog, recoveryTime)+computeLinkTime(byteCount, request.job.reader.linkRate)/2, func() { m.continueBody(request) })
 		}
 	}
 }
@@ -222,7 +229,7 @@ func (m *readMirror) sendGrants() {
 	}
 	if next, ok := m.queue.NextGrantTime(); ok && !m.hasGrantTimer {
 		m.hasGrantTimer = true
-		w.runAfter(next.Sub(w.getTime()), func() {
+		w.runOnMachine(m.filler.readerLink, next.Sub(w.getTime()), func() {
 			m.hasGrantTimer = false
 			m.sendGrants()
 		})

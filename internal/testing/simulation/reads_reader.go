@@ -31,6 +31,7 @@ const (
 type readerLink struct {
 	linkRate      float64
 	linkBusyUntil time.Duration
+	stalls        machineStalls
 }
 
 // reader runs one scheduler behind one link.
@@ -150,7 +151,7 @@ func (r *reader) startJob(task scheduling.Task, mirrors []scheduling.Mirror, onD
 	task.Wake = func() {
 		if !j.isWoken {
 			j.isWoken = true
-			r.world.runAfter(0, j.poll)
+			r.world.runOnMachine(r.readerLink, 0, j.poll)
 		}
 	}
 	j.job = r.scheduler.StartJob(r.world.getTime(), task, mirrors)
@@ -183,7 +184,10 @@ func (j *readJob) poll() {
 	}
 	if dueAt := w.now + max(step.WakeAt.Sub(w.getTime()), time.Microsecond); j.timerAt <= w.now || dueAt < j.timerAt {
 		j.timerAt = dueAt
-		w.runAfter(dueAt-w.now, j.poll)
+		w.runOnMachine(j.reader.readerLink, dueAt-w.now, func() {
+			j.reader.scheduler.RecordTimer(w.getTime(), w.getTime().Add(dueAt-w.now))
+			j.poll()
+		})
 	}
 }
 
@@ -214,7 +218,12 @@ func (r *reader) sendProbe(probe scheduling.Probe) {
 		result = scheduling.Result{Outcome: scheduling.Failed, Err: errSimulated}
 	default:
 	}
-	r.world.runAfter(delay, func() { probe.Finish(r.world.getTime(), result) })
+	r.world.runAfter(delay, func() {
+		if result.Err == nil && len(r.idleWindows[target]) == 0 {
+			r.idleWindows[target] = []int64{int64(initialSegmentCount * r.world.segmentBytes)}
+		}
+		probe.Finish(r.world.getTime(), result)
+	})
 }
 
 // readRequest is one attempt on its connection.
@@ -227,6 +236,8 @@ type readRequest struct {
 	piece                                       *cachedPiece
 	roundTrip, retryAfter, firstGrantAt         time.Duration
 	size, sentBytes, receivedBytes, windowBytes int64
+	// recoveryRate is 0 unless a loss limits the connection.
+	recoveryRate float64
 	// isRelayed means that the response follows the answer to a lookup. It starts half a round trip later than a real one.
 	isRelayed, isClosed, isClosedAtMirror bool
 }
@@ -242,7 +253,7 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 		if request.isRelayed {
 			delay = 0
 		}
-		w.runAfter(delay, func() { request.mirror.receiveRequest(request) })
+		w.runOnMachine(request.mirror.filler.readerLink, delay, func() { request.mirror.receiveRequest(request) })
 	}
 	request.windowBytes = int64(initialSegmentCount * w.segmentBytes)
 	if idle := r.idleWindows[request.mirror]; len(idle) > 0 {
@@ -251,7 +262,8 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 	} else if request.mirror.fault == killedMirror {
 		send()
 	} else {
-		w.runAfter(request.roundTrip, func() {
+		acceptedAt := request.mirror.filler.stalls.findRunTime(w.now + request.roundTrip/2)
+		w.runOnMachine(r.readerLink, acceptedAt-w.now+request.roundTrip/2, func() {
 			if attempt.RecordConnection(w.getTime(), w.segmentBytes) {
 				send()
 			}
@@ -292,7 +304,7 @@ func (q *readRequest) close() {
 // sendToReader runs action when a small message from the mirror has passed the reader's link.
 func (q *readRequest) sendToReader(action func()) {
 	r := q.job.reader
-	r.world.runAfter(q.roundTrip/2, func() { r.world.runAfter(max(r.linkBusyUntil-r.world.now, 0), action) })
+	r.world.runAfter(q.roundTrip/2, func() { r.world.runOnMachine(r.readerLink, max(r.linkBusyUntil-r.world.now, 0), action) })
 }
 
 func (q *readRequest) sendHeader(header scheduling.Header) {
@@ -309,7 +321,7 @@ func (q *readRequest) enterReaderLink(byteCount int64) {
 		defer q.enterReaderLink(byteCount - packetBytes)
 		byteCount = packetBytes
 	}
-	r.linkBusyUntil = max(r.linkBusyUntil, w.now) + computeLinkTime(byteCount, r.linkRate)
+	r.linkBusyUntil = r.stalls.findRunTime(max(r.linkBusyUntil, w.now)) + computeLinkTime(byteCount, r.linkRate)
 	w.runAfter(r.linkBusyUntil-w.now, func() {
 		q.receivedBytes += byteCount
 		q.attempt.RecordBytes(w.getTime(), byteCount, min(q.receivedBytes, q.job.task.ByteCount))

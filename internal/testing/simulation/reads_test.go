@@ -163,6 +163,16 @@ var readEvents = map[string]func(*referenceLoad){
 			mirror.disk.operationTime = time.Second / 150
 		}
 	},
+	"stalls": func(l *referenceLoad) {
+		for _, mirror := range l.mirrors {
+			mirror.filler.stalls = drawStalls(l.random, l.duration, maxMirrorStallTime)
+		}
+		for _, warm := range l.readers {
+			if warm.stalls.factor == 0 {
+				warm.stalls = drawStalls(l.random, l.duration, maxReaderStallTime)
+			}
+		}
+	},
 	"one-shot": func(l *referenceLoad) { l.oneShotShare = 1 },
 	"peak":     func(l *referenceLoad) { l.addReads(0.5, 0, l.duration) },
 	"overload": func(l *referenceLoad) { l.addReads(2, eventStart, l.duration-15*time.Second) },
