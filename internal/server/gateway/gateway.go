@@ -133,6 +133,7 @@ func listRoutes(verifying *objects.Handler, files *plain.Files, findTag lookup.T
 		{Prefix: download.ObjectsRoute, Handle: verifying.ServeObject, AdmitsItself: true}, // Its token has to be verified first.
 		{Prefix: download.BatchRoute, Handle: verifying.ServeBatch, AdmitsItself: true, IsExact: true},
 		{Prefix: protocol.SmallQueryRoute, Handle: verifying.ServeQuery},
+		{Prefix: protocol.EpochRoute, Handle: verifying.ServeQuery, IsExact: true},
 		newPlainRoute("/files/", addTagRedirect(findTag, paths.serveLatestPath)),
 		newPlainRoute("/blake3/", func(r *plain.Request, rest string) error { return files.ServeHash(r, lookup.ByBLAKE3, rest) }),
 		newPlainRoute("/sha256/", func(r *plain.Request, rest string) error { return files.ServeHash(r, lookup.BySHA256, rest) }),

@@ -88,16 +88,12 @@ func (b *countedBody) Read(data []byte) (int, error) {
 
 // routeRequest is a GET of a fixed route.
 type routeRequest struct {
-	route            string
-	maxBytes         int64
-	closesConnection bool
+	route    string
+	maxBytes int64
 }
 
 func (r routeRequest) appendRequest(request []byte, target *endpoint) []byte {
 	request = append(append(append(request, target.requestPrefix...), r.route...), target.requestSuffix...)
-	if r.closesConnection {
-		request = append(request, "Connection: close\r\n"...)
-	}
 	return append(request, readerFields...)
 }
 

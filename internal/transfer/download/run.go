@@ -206,13 +206,14 @@ func (d *Downloader) startProbes(probes []schedule.Probe) {
 	}
 }
 
-// sendProbe returns nil for any response but 503. It uses a connection of its own, since the idle
-// ones to a server that was down may be dead.
+// sendProbe returns nil for any response but 503.
 func (d *Downloader) sendProbe(probe schedule.Probe) error {
 	ctx, cancel := context.WithTimeout(d.lifetime, probe.Timeout)
 	defer cancel()
-	d.pool.discardIdle(probe.URL)
-	request := routeRequest{route: protocol.EpochRoute, closesConnection: true}
+	if probe.NeedsConnection {
+		d.pool.discardIdle(probe.URL)
+	}
+	request := routeRequest{route: protocol.EpochRoute}
 	err := d.pool.get(ctx, probe.URL, request, nil, func(header responseHeader, _ io.Reader) error {
 		if header.status == http.StatusServiceUnavailable {
 			return &StatusError{Status: header.status}

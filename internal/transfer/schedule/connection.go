@@ -11,7 +11,7 @@ const (
 	// A new TCP connection sends initialSegmentCount segments in its first round trip.
 	initialSegmentCount = 10
 	defaultSegmentBytes = 1448
-	// smallestWindowBytes is assumed in deadlines.
+	// smallestWindowBytes is assumed until a connection has told its segment size.
 	smallestWindowBytes = initialSegmentCount * defaultSegmentBytes
 	// largestWindowBytes is the reader's receive buffer.
 	largestWindowBytes = 2 * PieceSize

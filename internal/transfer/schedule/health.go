@@ -12,6 +12,10 @@ const (
 	maxUrgentProbeInterval = minDownWait * 3 / 4
 	// maxFailureBackoff bounds the time before the first probe of a server that keeps failing requests.
 	maxFailureBackoff = time.Minute
+	// A reader with minFallbackAnswerCount answers probes a fallback that has been idle for fallbackProbeInterval,
+	// which is before the connection pool closes its connection.
+	minFallbackAnswerCount = 8
+	fallbackProbeInterval  = 40 * time.Second
 	// distrustDuration is how long a server that failed a verification is asked last.
 	distrustDuration = 10 * time.Minute
 	// unconfirmedDuration is how long a server without a freshness certificate is the last of its tier for lookups.
@@ -52,14 +56,40 @@ func (s *server) recordIncomplete(now, start time.Time) {
 	}
 }
 
-// Probe is a cheap request that tests whether a server is back. It outlives the job that caused it.
+// Probe is a cheap request that tests whether a server is up, and leaves an idle connection to it. It outlives the job that caused it.
 type Probe struct {
 	URL     string
 	Timeout time.Duration
-	server  *server
+	// NeedsConnection means that any idle connection to the server may be dead.
+	NeedsConnection bool
+	server          *server
+	// windowBytes is the TCP window of a new connection.
+	windowBytes int64
 }
 
-// appendProbe adds a probe of target, which is down, if one is due. isUrgent means that a job has
+// appendFallbackProbe adds a probe of the holder that job would ask first outside the reader's region, unless that has responded
+// recently. Finding it down, or connecting to it, then costs no later job a long round trip.
+func appendFallbackProbe(probes []Probe, now time.Time, job *Job) []Probe {
+	s := job.scheduler
+	if job.isLookup() || job.task.batch != nil || s.statistics.AnswerCount < minFallbackAnswerCount {
+		return probes
+	}
+	var fallback *server
+	bestTime, region := never, s.Region()
+	for _, next := range job.candidates {
+		if holder := next.server; next.isListed && !next.isRunning && holder.region.name != region && holder.isHealthy(now) {
+			if requestTime := job.predictRequestTime(now, holder, largestWindowBytes); requestTime < bestTime {
+				fallback, bestTime = holder, requestTime
+			}
+		}
+	}
+	if fallback == nil || fallback.runningCount > 0 || now.Sub(maxTime(fallback.respondedAt, fallback.probedAt)) < fallbackProbeInterval {
+		return probes
+	}
+	return s.appendProbe(probes, now, fallback, false)
+}
+
+// appendProbe adds a probe of target if one is due. isUrgent means that a job has
 // no other server.
 func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, isUrgent bool) []Probe {
 	due := target.nextProbeAt
@@ -71,20 +101,24 @@ func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, i
 	}
 	target.isProbing, target.probedAt = true, now
 	timeout := max(minProbeTimeout, silenceFactor*s.computeResponseTimeout(target, true))
-	return append(probes, Probe{URL: target.url, Timeout: min(timeout, s.config.StallTimeout), server: target})
+	return append(probes, Probe{
+		URL: target.url, Timeout: min(timeout, s.config.StallTimeout), NeedsConnection: target.isDown() || len(target.idle) == 0,
+		server: target, windowBytes: s.initialWindowBytes,
+	})
 }
 
 // Finish takes the probe's result: [Delivered], [NotReady], [TimedOut] or [Failed].
 func (p Probe) Finish(now time.Time, result Result) {
 	target := p.server
 	target.isProbing = false
-	if result.Outcome == Delivered {
+	if result.Outcome == Delivered && p.NeedsConnection {
 		target.reachedAt = target.probedAt
+		target.idle.addUsed(p.windowBytes, 0)
+		if len(target.region.samples) == 0 {
+			target.region.roundTrip = max(now.Sub(target.probedAt)/(target.countSetupRoundTrips()+1), time.Microsecond)
+		}
 	}
-	if result.Outcome == Delivered && len(target.region.samples) == 0 {
-		target.region.roundTrip = max(now.Sub(target.probedAt)/(target.countSetupRoundTrips()+1), time.Microsecond)
-	}
-	if result.Outcome == Delivered || !target.isDown() {
+	if result.Outcome == Delivered || (!target.isDown() && !target.respondedAt.Before(target.probedAt)) {
 		target.failure = nil
 		return
 	}

@@ -14,6 +14,8 @@ const (
 	maxUncheckedTime = 8 * time.Second
 	// A real TCP window may be windowErrorFactor times smaller than the predicted one.
 	windowErrorFactor = 4
+	// A body that has not begun by its reported wait is assumed to need missingBodyFactor times its delay so far.
+	missingBodyFactor = 4
 	// minAnswerTime is the time that the body of a lookup may take.
 	minAnswerTime = 250 * time.Millisecond
 )
@@ -67,7 +69,7 @@ func (a *Attempt) computeHedgeCost() int64 {
 func (a *Attempt) isSilent(now, deadline time.Time) bool {
 	s := a.job.scheduler
 	isDiscredited := a.server.isDown() || a.server.incompleteAt.After(a.startedAt)
-	if isDiscredited && a.receivedBytes < minStreamBytes && s.budget.balance >= 0 {
+	if isDiscredited && a.receivedBytes < minStreamBytes && s.budget.balance+computeCredit(now, a.job) >= 0 {
 		return true
 	}
 	timeout := s.computeResponseTimeout(a.server, a.needsConnection)
@@ -99,7 +101,7 @@ func (a *Attempt) computeTransferDeadline(now time.Time) time.Time {
 	}
 	// Smaller responses that arrive later prolong the announced wait.
 	wait := min(a.load.Wait, cmp.Or(a.MaxWait, MaxNewReadWait)) * 3 / 2
-	deadline := a.respondedAt.Add(max(a.transferTime, a.server.predictSlowStart(a.receivedBytes, smallestWindowBytes)) + wait + timeout)
+	deadline := a.respondedAt.Add(max(a.transferTime, a.server.predictSlowStart(a.receivedBytes, a.job.scheduler.initialWindowBytes)) + wait + timeout)
 	if !now.Before(deadline) && a.isLimitedByLink(now) {
 		return maxTime(deadline, a.progressAt.Add(timeout))
 	}
@@ -118,6 +120,9 @@ func (a *Attempt) measureOwnRate(now time.Time) float64 {
 // predictRemainingTime returns how long a response still needs. A pause is assumed to last as long again.
 func (a *Attempt) predictRemainingTime(now time.Time) time.Duration {
 	elapsed := now.Sub(a.respondedAt)
+	if !a.job.isLookup() && !a.isFetching && a.receivedBytes < minStreamBytes {
+		return max(elapsed, a.load.Wait-elapsed, missingBodyFactor*(elapsed-a.load.Wait))
+	}
 	if a.job.isLookup() || a.receivedBytes == 0 {
 		return max(elapsed, a.load.Wait-elapsed)
 	}

@@ -83,7 +83,7 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 			j.scheduleRetry(now, best.candidate, shared.result)
 			continue
 		}
-		if outlook.hedgeBytes > 0 && (j.hasWaitingBacklog() || !s.budget.tryReserve(now, outlook.hedgeBytes)) {
+		if outlook.hedgeBytes > 0 && (j.hasWaitingBacklog() || !s.budget.tryReserve(now, outlook.hedgeBytes, computeCredit(now, j))) {
 			break
 		}
 		if j.task.hasParts && (j.attemptCount > 0 || best.tier != preferredTier) {
@@ -99,6 +99,9 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 	}
 	if j.isLookup() && !s.distances.hasContact && j.task.PreferredURL == "" && len(step.Start) == j.attemptCount {
 		j.startRace(now, step)
+	}
+	if j.attemptCount == 1 && len(step.Start) == 1 {
+		step.Probes = appendFallbackProbe(step.Probes, now, j)
 	}
 	isStuck := !hasCandidate && outlook.timelyCount < j.neededCount && outlook.remainingTime >= minLastResortTime
 	for _, next := range j.candidates {

@@ -13,10 +13,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
-// ServeQuery passes a lookup to Fallback without leaving the server's own connection loop,
-// so that a client sends its lookups and its reads over the same connections.
-func (h *Handler) ServeQuery(r *httpserver.Request, encodedQuery string) error {
-	forwarded := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: protocol.SmallQueryRoute + encodedQuery, RawQuery: r.RawQuery}, Header: http.Header{}, Body: http.NoBody}
+// ServeQuery passes a lookup or a probe to Fallback without leaving the server's own connection loop,
+// so that a client sends those and its reads over the same connections.
+func (h *Handler) ServeQuery(r *httpserver.Request, _ string) error {
+	forwarded := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: r.Path, RawQuery: r.RawQuery}, Header: http.Header{}, Body: http.NoBody}
 	response := &bufferedResponse{header: http.Header{}, status: http.StatusOK}
 	h.Fallback.ServeHTTP(response, forwarded.WithContext(r.Context))
 	body, err := r.Socket.RetainBody(response.body)
