@@ -51,7 +51,7 @@ type Ledger interface {
 	ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error
 	ChangeSet(epoch uint64) (changeset.Set, error)
 	ShardSummary(shard uint32) ledger.ShardSummary
-	SampleObject(random *rand.Rand, shards []uint32, afterEpoch, throughEpoch uint64, byByte bool) (ledger.ObjectRecord, bool, error)
+	SampleObject(random *rand.Rand, shards []uint32, filter ledger.SampleFilter) (ledger.ObjectRecord, bool, error)
 }
 
 // Gossip spreads signed statements, and supplies mesh time. Its callbacks run on any goroutine.

@@ -126,14 +126,14 @@ func (l *fakeLedger) ShardSummary(shard uint32) (summary ledger.ShardSummary) {
 }
 
 // SampleObject is uniform by file, except that a draw by byte finds largeTestFile.
-func (l *fakeLedger) SampleObject(random *rand.Rand, shards []uint32, afterEpoch, throughEpoch uint64, byByte bool) (ledger.ObjectRecord, bool, error) {
+func (l *fakeLedger) SampleObject(random *rand.Rand, shards []uint32, filter ledger.SampleFilter) (ledger.ObjectRecord, bool, error) {
 	epoch := l.Load()
-	if large, found := epoch.records[largeTestFile().object.ID]; found && byByte && large.AddedEpoch <= throughEpoch {
+	if large, found := epoch.records[largeTestFile().object.ID]; found && filter.ByByte && large.AddedEpoch <= filter.ThroughEpoch {
 		return large, true, nil
 	}
 	for range 4096 {
 		records := epoch.shards[shards[random.IntN(len(shards))]]
-		if index := random.IntN(80); index < len(records) && records[index].AddedEpoch > afterEpoch && records[index].AddedEpoch <= throughEpoch {
+		if index := random.IntN(80); index < len(records) && filter.Matches(records[index]) {
 			return records[index], true, nil
 		}
 	}

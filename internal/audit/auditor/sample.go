@@ -2,7 +2,6 @@ package auditor
 
 import (
 	cryptorand "crypto/rand"
-	"encoding/binary"
 	"math/rand/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -33,7 +32,7 @@ func (e *auditRun) drawObject(p population, byByte bool) (content.Object, bool, 
 			part := p.parts[e.random.IntN(len(p.parts))]
 			shards, epochs = []uint32{part.shard}, part.epochs
 		}
-		record, found, err := e.service.config.Ledger.SampleObject(e.random, shards, epochs.First-1, epochs.Last, byByte)
+		record, found, err := e.service.config.Ledger.SampleObject(e.random, shards, ledger.SampleFilter{AfterEpoch: epochs.First - 1, ThroughEpoch: epochs.Last, ByByte: byByte})
 		if err != nil || (found && e.claim.covers(record.Object.ID, record.AddedEpoch)) || (!found && len(p.shards) > 0) {
 			return record.Object, found, err
 		}
@@ -98,25 +97,13 @@ func (e *auditRun) drawRepairProbes() ([]probe, error) {
 		if repair.Cursor == 0 || int(repair.Shard) >= e.service.config.Policy.ShardCount() {
 			continue
 		}
-		var selected content.Object
-		candidateCount := 0
-		err := e.service.config.Ledger.ScanShard(repair.Shard, func(record ledger.ObjectRecord) bool {
-			if binary.BigEndian.Uint64(record.Object.ID[:]) >= repair.Cursor {
-				return false
-			}
-			if record.IsLive() && record.AddedEpoch <= min(repair.Epoch, e.epoch) {
-				candidateCount++
-				if e.random.IntN(candidateCount) == 0 {
-					selected = record.Object
-				}
-			}
-			return true
-		})
+		filter := ledger.SampleFilter{ThroughEpoch: min(repair.Epoch, e.epoch), EndPrefix: repair.Cursor}
+		record, found, err := e.service.config.Ledger.SampleObject(e.random, []uint32{repair.Shard}, filter)
 		if err != nil {
 			return nil, err
 		}
-		if candidateCount > 0 {
-			probes = append(probes, e.drawChunk(selected))
+		if found {
+			probes = append(probes, e.drawChunk(record.Object))
 		}
 	}
 	return probes, nil

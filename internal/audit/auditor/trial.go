@@ -94,17 +94,16 @@ func (e *auditRun) drawTrialProbes(plan audit.TrialPlan) (probes []probe, challe
 	}
 	witnesses = plan.DrawWitnesses(e.random, shards)
 	for index := 0; index < len(shards) && len(probes) < plan.CountSamples(); index++ {
-		var objects []content.Object
-		// A trial with fewer samples, after a failed scan, is only weaker.
-		_ = s.config.Ledger.ScanShard(shards[index].Shard, func(record ledger.ObjectRecord) bool {
-			if isEligible(&record) && record.Object.ID != plan.Suspect {
-				objects = append(objects, record.Object)
+		isDrawn, shard := map[content.ID]bool{plan.Suspect: true}, shards[index]
+		for attempt := 0; attempt < maxRedrawFactor*min(shard.FileCount, plan.CountSamples()) && len(probes) < plan.CountSamples(); attempt++ {
+			record, found, _ := s.config.Ledger.SampleObject(e.random, []uint32{shard.Shard}, ledger.SampleFilter{ThroughEpoch: e.inventory.Epoch})
+			if !found { // A trial with fewer samples, after a failed read, is only weaker.
+				break
 			}
-			return true
-		})
-		e.random.Shuffle(len(objects), func(a, b int) { objects[a], objects[b] = objects[b], objects[a] })
-		for _, object := range objects[:min(len(objects), plan.CountSamples()-len(probes))] {
-			addProbe(object, shards[index])
+			if !isDrawn[record.Object.ID] && isEligible(&record) {
+				addProbe(record.Object, shard)
+			}
+			isDrawn[record.Object.ID] = true
 		}
 	}
 	return probes, challenges, witnesses

@@ -169,10 +169,12 @@ func measureReads(b *testing.B, l *ledgertest.Ledger, random *rand.Rand) {
 			requireFound(ok, err)
 		})
 	}
-	measure(b, "audit sample", 1000, func(index int) {
-		_, _, err := l.SampleObject(random, []uint32{uint32(index * 16)}, 0, manifest.NewestEpoch, true)
-		requireNoError(b, err)
-	})
+	for _, name := range []string{"first audit sample of a shard", "later audit sample"} {
+		measure(b, name, 1000, func(index int) {
+			_, _, err := l.SampleObject(random, []uint32{uint32(index * 16)}, ledger.SampleFilter{ThroughEpoch: manifest.NewestEpoch, ByByte: true})
+			requireNoError(b, err)
+		})
+	}
 	recorder := manifest.NewRecorder(l.Pages())
 	_, ok, err := manifest.Tree{Root: l.Tree().Root, Source: recorder}.Latest(makeScalePath(*scaleFileCount / 2))
 	requireFound(ok, err)

@@ -96,7 +96,7 @@ func (l *Ledger) writeHead(writer keyWriter, update *indexUpdate, members *membe
 
 // finishUpdate publishes an epoch that is durable.
 func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificate, ancestors certificate.Ancestors, members *membership.Membership, isAddOnly bool) {
-	l.shards.store(update.shards)
+	l.shards.store(update)
 	previous, addOnlyEpochCount := l.Current(), uint64(0)
 	if isAddOnly && latest.Header.RecordHash == previous.Header.RecordHash && members.OnlyExcludes(previous.Members) {
 		addOnlyEpochCount = previous.AddOnlyEpochCount + latest.Header.Epoch - previous.Header.Epoch

@@ -18,10 +18,13 @@ type indexUpdate struct {
 	// findShard returns a shard's summary in base. shards holds the changed summaries.
 	findShard func(shard uint32) ShardSummary
 	shards    map[uint32]ShardSummary
+	// A rebuild starts from an empty index instead of base, and lists no segmentChanges.
+	isRebuild      bool
+	segmentChanges []segmentChange
 }
 
 func (l *Ledger) newIndexUpdate(base, target certificate.Header) *indexUpdate {
-	return &indexUpdate{base, target, l.genesis.Policy.ShardBits, l.ShardSummary, map[uint32]ShardSummary{}}
+	return &indexUpdate{base: base, target: target, shardBits: l.genesis.Policy.ShardBits, findShard: l.ShardSummary, shards: map[uint32]ShardSummary{}}
 }
 
 // readableRange is a range of epochs, without its end, in which one version was readable.
@@ -98,8 +101,14 @@ func (u *indexUpdate) writeObject(objects, aliases, purges keyWriter, prior inde
 func (u *indexUpdate) updateShard(prior, record ObjectRecord) {
 	shard := content.Shard(record.Object.ID, u.shardBits)
 	summary, ok := u.shards[shard]
-	if !ok {
-		summary = u.findShard(shard)
+	if !u.isRebuild {
+		change := segmentChange{id: record.Object.ID}
+		change.delta.add(prior, -1)
+		change.delta.add(record, 1)
+		u.segmentChanges = append(u.segmentChanges, change)
+		if !ok {
+			summary = u.findShard(shard)
+		}
 	}
 	summary.addObject(prior, -1)
 	summary.addObject(record, 1)

@@ -60,7 +60,7 @@ func TestSampleObjectFollowsWeightsAndEpochs(t *testing.T) {
 	measureShare := func(path string, afterEpoch, throughEpoch uint64, byByte bool) float64 {
 		count := 0.0
 		for range 2000 {
-			record, ok, err := l.SampleObject(random, shards, afterEpoch, throughEpoch, byByte)
+			record, ok, err := l.SampleObject(random, shards, ledger.SampleFilter{AfterEpoch: afterEpoch, ThroughEpoch: throughEpoch, ByByte: byByte})
 			requireNoError(t, err)
 			if ok && record.Path == path {
 				count++
@@ -79,7 +79,7 @@ func TestSampleObjectFollowsWeightsAndEpochs(t *testing.T) {
 			t.Errorf("%s: share=%.3f, expected between %.2f and %.2f", name, share[0], share[1], share[2])
 		}
 	}
-	if record, ok, err := l.SampleObject(random, shards, 2, 3, false); ok || err != nil {
+	if record, ok, err := l.SampleObject(random, shards, ledger.SampleFilter{AfterEpoch: 2, ThroughEpoch: 3}); ok || err != nil {
 		t.Errorf("SampleObject after the last add = %+v, %t, %v, expected no object", record, ok, err)
 	}
 }

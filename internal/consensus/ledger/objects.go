@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -211,11 +212,17 @@ func (l *Ledger) ScanShard(shard uint32, visit func(ObjectRecord) bool) error {
 	if uint64(shard) >= uint64(policy.ShardCount()) {
 		return fmt.Errorf("scan shard: shard=%d must be less than shardCount=%d", shard, policy.ShardCount())
 	}
-	start, end := binary.BigEndian.AppendUint32([]byte(objectPrefix), shard<<(32-policy.ShardBits)), makePrefixEnd(objectPrefix)
-	if int(shard)+1 < policy.ShardCount() {
-		end = binary.BigEndian.AppendUint32([]byte(objectPrefix), (shard+1)<<(32-policy.ShardBits))
+	first := uint64(shard) << (64 - policy.ShardBits)
+	return scanObjects(l.database, first, first|math.MaxUint64>>policy.ShardBits, visit)
+}
+
+// scanObjects is [Ledger.ScanShard] for the IDs whose first 8 bytes (big-endian) are from firstPrefix to lastPrefix.
+func scanObjects(db *database, firstPrefix, lastPrefix uint64, visit func(ObjectRecord) bool) error {
+	start, end := binary.BigEndian.AppendUint64([]byte(objectPrefix), firstPrefix), makePrefixEnd(objectPrefix)
+	if lastPrefix < math.MaxUint64 {
+		end = binary.BigEndian.AppendUint64([]byte(objectPrefix), lastPrefix+1)
 	}
-	return l.database.scan(start, end, func(key, value []byte) (bool, error) {
+	return db.scan(start, end, func(key, value []byte) (bool, error) {
 		record, err := parseIndexRecord(key[len(objectPrefix):], value)
 		return err == nil && visit(record.toStored()), err
 	})

@@ -37,7 +37,7 @@ func (l *Ledger) rebuildIndex(ctx context.Context, update *indexUpdate, members 
 			return err
 		}
 		defer func() { _ = db.fileSystem.RemoveAll(tables.directory) }() // The next Open removes what remains.
-		update.findShard = func(uint32) ShardSummary { return ShardSummary{} }
+		update.isRebuild = true
 		if err := l.writeObjectTables(ctx, update, tables); err != nil {
 			return err
 		}

@@ -4,14 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 )
-
-// maxSampledShardCount bounds the shards that one call of SampleObject reads.
-const maxSampledShardCount = 64
 
 // ShardSummary totals the distinct live objects of a shard.
 type ShardSummary struct {
@@ -47,10 +43,13 @@ func packSummary(s ShardSummary) packedSummary {
 	}
 }
 
+func (p *packedSummary) getTotals() objectTotals { return objectTotals{int64(p[0]), int64(p[1]), p[2]} }
+
 // shardTable is the in-memory copy of every shard's summary.
 type shardTable struct {
 	mutex     sync.RWMutex
 	summaries []packedSummary
+	segments  segmentCache
 	// supersededFileCount and supersededByteCount are the sums over summaries, which every status request needs.
 	supersededFileCount, supersededByteCount int64
 }
@@ -62,7 +61,7 @@ func (t *shardTable) setSummary(shard uint32, packed packedSummary) {
 }
 
 func (t *shardTable) load(db *database, shardCount int) error {
-	t.summaries, t.supersededFileCount, t.supersededByteCount = make([]packedSummary, shardCount), 0, 0
+	t.summaries, t.segments, t.supersededFileCount, t.supersededByteCount = make([]packedSummary, shardCount), segmentCache{}, 0, 0
 	return db.scan([]byte(shardPrefix), makePrefixEnd(shardPrefix), func(key, value []byte) (bool, error) {
 		key = key[len(shardPrefix):]
 		if len(key) != 4 || uint64(binary.BigEndian.Uint32(key)) >= uint64(shardCount) {
@@ -78,10 +77,14 @@ func (t *shardTable) load(db *database, shardCount int) error {
 	})
 }
 
-func (t *shardTable) store(changed map[uint32]ShardSummary) {
+func (t *shardTable) store(update *indexUpdate) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for shard, summary := range changed {
+	if update.isRebuild {
+		t.segments = segmentCache{}
+	}
+	t.segments.apply(update.segmentChanges, update.shardBits)
+	for shard, summary := range update.shards {
 		t.setSummary(shard, packSummary(summary))
 	}
 }
@@ -108,61 +111,17 @@ func (l *Ledger) ShardSummary(shard uint32) ShardSummary {
 	}
 }
 
-// SampleObject draws a live object of shards with afterEpoch < AddedEpoch <= throughEpoch, and
-// reports whether it found one. The draw is uniform by object or, with byByte, by byte (an empty
-// object counts as one byte). It picks a shard by its totals and reads only that shard, so the draw
-// is exactly uniform only if the epochs exclude nothing. It gives up after 64 shards without a match.
-func (l *Ledger) SampleObject(random *rand.Rand, shards []uint32, afterEpoch, throughEpoch uint64, byByte bool) (ObjectRecord, bool, error) {
-	weigh := func(fileCount, byteCount int64) float64 {
-		if byByte {
-			return float64(fileCount + byteCount)
-		}
-		return float64(fileCount)
-	}
+// weighShards returns the result of [SampleFilter.weigh] for each of shards, which is 0 for one out of range.
+func (t *shardTable) weighShards(shards []uint32, filter SampleFilter) []float64 {
 	weights := make([]float64, len(shards))
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
 	for index, shard := range shards {
-		if summary := l.ShardSummary(shard); summary.LastAddedEpoch > afterEpoch {
-			weights[index] = weigh(summary.FileCount, summary.ByteCount)
+		if uint64(shard) < uint64(len(t.summaries)) {
+			weights[index] = filter.weigh(t.summaries[shard].getTotals())
 		}
 	}
-	for range maxSampledShardCount {
-		index, ok := drawIndex(random, weights)
-		if !ok {
-			break
-		}
-		var sample ObjectRecord
-		total := 0.0
-		err := l.ScanShard(shards[index], func(record ObjectRecord) bool {
-			if record.IsLive() && afterEpoch < record.AddedEpoch && record.AddedEpoch <= throughEpoch {
-				weight := weigh(1, record.Object.Size)
-				total += weight
-				if random.Float64()*total < weight {
-					sample = record
-				}
-			}
-			return true
-		})
-		if err != nil || total > 0 {
-			return sample, err == nil, err
-		}
-		weights[index] = 0
-	}
-	return ObjectRecord{}, false, nil
-}
-
-// drawIndex draws an index with a probability proportional to its weight, unless all weights are 0.
-func drawIndex(random *rand.Rand, weights []float64) (int, bool) {
-	total := 0.0
-	for _, weight := range weights {
-		total += weight
-	}
-	remainder, drawn := random.Float64()*total, -1
-	for index := 0; index < len(weights) && remainder >= 0; index++ {
-		if weights[index] > 0 {
-			remainder, drawn = remainder-weights[index], index
-		}
-	}
-	return drawn, drawn >= 0
+	return weights
 }
 
 // MeasureSuperseded totals the distinct objects that are stored only as superseded versions.

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/auditor"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -109,7 +110,7 @@ func delayResponses(c *cheat) {
 func (c *cheat) buildInvalidSamples(inventory attestation.Inventory) []challenge.Sample {
 	samples := []challenge.Sample{{ID: signing.HashValue("byzantine-unknown/1", rand.Uint64())}}
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
-	record, found, err := c.services.Load().Ledger.SampleObject(random, slices.Collect(inventory.Shards.All()), 0, inventory.Epoch, false)
+	record, found, err := c.services.Load().Ledger.SampleObject(random, slices.Collect(inventory.Shards.All()), ledger.SampleFilter{ThroughEpoch: inventory.Epoch})
 	if err == nil && found {
 		for _, index := range []int64{content.ChunkCount(record.Object.Size), math.MaxInt64} {
 			samples = append(samples, challenge.Sample{ID: record.Object.ID, Index: index})
