@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -22,16 +20,16 @@ const (
 	concurrentFetchCount = 8
 )
 
-// pageDownload stores every page of a certified tree, depth first in batches, so that its
+// pageDownload passes to its spool every missing page of a certified tree, depth first in batches, so that its
 // memory depends on the height of the tree and not on its size. A subtree is skipped only if the
 // base tree has it: any other stored page may lack descendants, so it saves only its own fetch.
 type pageDownload struct {
 	ledger *Ledger
 	base   manifest.Tree
 	fetch  PageFetcher
-
-	mutex       sync.Mutex
-	garbageKeys [][]byte
+	spool  *pageSpool
+	// entries, unless it is nil, receives every leaf that base lacks.
+	entries *entrySorter
 }
 
 func (d *pageDownload) run(ctx context.Context, root signing.Hash) error {
@@ -90,25 +88,19 @@ func (d *pageDownload) storePages(ctx context.Context, hashes []signing.Hash) ([
 			return nil, err
 		}
 	}
-	if len(missing) == 0 {
-		return stored, nil
-	}
-	fetched, err := d.fetch(ctx, missing)
-	if err != nil {
-		return nil, err
+	var fetched []*manifest.Page
+	if len(missing) > 0 {
+		var err error
+		if fetched, err = d.fetch(ctx, missing); err != nil {
+			return nil, err
+		}
 	}
 	if !slices.EqualFunc(fetched, missing, func(page *manifest.Page, hash signing.Hash) bool { return page.Hash() == hash }) {
 		return nil, fmt.Errorf("the %d fetched pages are not the %d requested ones", len(fetched), len(missing))
 	}
-	return append(stored, fetched...), d.ledger.database.write(pebble.NoSync, func(writes batch) error {
-		for _, page := range fetched {
-			writes.set(makeHashKey(pagePrefix, page.Hash()), page.Bytes())
-		}
-		// If the import never finishes, this list frees the pages.
-		keys := d.ledger.markGarbage(writes, missing)
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.garbageKeys = append(d.garbageKeys, keys...)
-		return nil
-	})
+	pages, err := append(stored, fetched...), d.spool.add(ctx, fetched)
+	if err == nil && d.entries != nil {
+		err = d.ledger.database.use(func() error { return d.entries.addLeaves(pages) })
+	}
+	return pages, err
 }

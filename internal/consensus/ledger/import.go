@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,19 +40,33 @@ func (l *Ledger) Import(ctx context.Context, chain certificate.Chain, members *m
 	if err == nil {
 		ancestors, err = fetchAncestors(ctx, base, verified.Chain, fetchHashes)
 	}
-	download := &pageDownload{ledger: l, fetch: fetch}
-	for index, root := range target.ListRoots() {
-		if download.base = l.newTree(base.Header.ListRoots()[index]); err == nil {
-			err = l.checkMissingPage(base, download.run(ctx, root))
-		}
-	}
 	if err == nil {
-		err = l.install(ctx, verified, ancestors, members, download.garbageKeys)
+		err = downloadAndInstall(ctx, l, base, verified, ancestors, members, fetch)
 	}
 	if err != nil {
 		return fmt.Errorf("import epoch=%d at epoch=%d: %w", target.Epoch, base.Header.Epoch, err)
 	}
 	return nil
+}
+
+func downloadAndInstall(ctx context.Context, l *Ledger, base *State, verified certificate.VerifiedChain, ancestors ancestorUpdate, members *membership.Membership, fetch PageFetcher) error {
+	db, target := l.database, verified.Chain.Latest.Header
+	spool := &pageSpool{ledger: l, directory: db.fileSystem.PathJoin(db.directory, importDirectoryName), flushedAt: l.options.Now()}
+	defer func() { _ = db.use(func() error { return db.fileSystem.RemoveAll(spool.directory) }) }() // The next Open removes what remains.
+	// A first synchronization sees every entry, and sorts them at once. A later scan would read the pages in random order.
+	var entries *entrySorter
+	if base.Header.ManifestRoot == (signing.Hash{}) && !db.options.ReadOnly && target.FileCount > uint64(min(minIncrementalEntryCount, l.maxIncrementalEntryCount)) {
+		entries = newEntrySorter(db, spool.directory)
+		defer entries.close()
+	}
+	err := (&pageDownload{l, l.newTree(base.Header.ManifestRoot), fetch, spool, entries}).run(ctx, target.ManifestRoot)
+	if err == nil {
+		err = (&pageDownload{l, l.newTree(base.Header.TableRoot), fetch, spool, nil}).run(ctx, target.TableRoot)
+	}
+	if err := cmp.Or(l.checkMissingPage(base, err), spool.flush(ctx)); err != nil {
+		return err
+	}
+	return l.install(ctx, verified, ancestors, members, spool.garbageKeys, entries)
 }
 
 // verifiedAdvance is a result of [certificate.VerifyCertificates], with the hash of its arguments.
@@ -97,8 +112,8 @@ func checkEarlyDescent(state *State, target manifest.Tree, members *membership.M
 }
 
 // install makes the last epoch of verified current. Every page of its manifest is stored. stagedKeys are
-// garbage lists of pages that belong to that manifest.
-func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain, newAncestors ancestorUpdate, members *membership.Membership, stagedKeys [][]byte) error {
+// garbage lists of pages that belong to that manifest. entries is [indexUpdate.sortedEntries].
+func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain, newAncestors ancestorUpdate, members *membership.Membership, stagedKeys [][]byte, entries *entrySorter) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	state, latest := l.Current(), verified.Chain.Latest
@@ -118,6 +133,7 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 		return l.checkMissingPage(state, err)
 	}
 	update := l.newIndexUpdate(state.Header, latest.Header)
+	update.sortedEntries = entries
 	changes := newChangeList(l, update, l.pages)
 	if err := changes.addAll(); err != nil {
 		return l.checkMissingPage(state, err)

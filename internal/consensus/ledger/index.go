@@ -21,6 +21,8 @@ type indexUpdate struct {
 	// A rebuild starts from an empty index instead of base, and lists no segmentChanges.
 	isRebuild      bool
 	segmentChanges []segmentChange
+	// sortedEntries, unless it is nil, has every entry of the manifest of target, which saves a rebuild its scan.
+	sortedEntries *entrySorter
 }
 
 func (l *Ledger) newIndexUpdate(base, target certificate.Header) *indexUpdate {

@@ -192,6 +192,32 @@ func TestInterruptedImportFetchesNoPageTwice(t *testing.T) {
 	requireNoError(t, verifyIndex(t, l.Ledger))
 }
 
+// Each fetch takes longer than the interval between checkpoints.
+func TestImportResumesFromItsCheckpointAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	source, memory := ledgertest.Open(t, archive), vfs.NewCrashableMem()
+	source.Publish(makeFiles("a", 5000))
+	var fetchCount, pageCount atomic.Int64
+	l := ledgertest.OpenDirectory(t, archive, "/ledger", ledger.Options{FileSystem: memory, Now: func() time.Time { return time.Unix(180*fetchCount.Load(), 0) }})
+	l.SetMaxIncrementalEntryCount(0)
+	var crashed *vfs.MemFS
+	requireNoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error) {
+		if fetchCount.Add(1) == 3 {
+			crashed = memory.CrashClone(vfs.CrashCloneCfg{})
+		}
+		return fetchFrom(source.Ledger)(ctx, hashes)
+	}))
+	restarted := ledgertest.OpenDirectory(t, archive, "/ledger", ledger.Options{FileSystem: crashed})
+	requireNoError(t, importFrom(t.Context(), restarted.Ledger, source.Ledger, func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error) {
+		pageCount.Add(int64(len(hashes)))
+		return fetchFrom(source.Ledger)(ctx, hashes)
+	}))
+	if actual, total := int(pageCount.Load()), countPages(t, source.Current()); actual >= total {
+		t.Errorf("fetched %d of %d pages after the power loss, expected fewer", actual, total)
+	}
+	requireNoError(t, errors.Join(verifyIndex(t, l.Ledger), verifyIndex(t, restarted.Ledger)))
+}
+
 func TestImportStoresOnlyVerifiedData(t *testing.T) {
 	source, l := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
 	first := source.Publish(makeFiles("a", 50))

@@ -88,7 +88,9 @@ func openPebble(directory string, options Options, isReadOnly bool) (*database, 
 	db := &database{directory: directory, failure: &failure{notification: make(chan error, 1)}}
 	db.fileSystem = &failStopFS{FS: options.FileSystem, failure: db.failure, logger: options.Logger}
 	if !isReadOnly {
-		_ = db.fileSystem.RemoveAll(db.fileSystem.PathJoin(directory, rebuildDirectoryName)) // A rebuild overwrites what remains.
+		for _, name := range []string{rebuildDirectoryName, importDirectoryName} {
+			_ = db.fileSystem.RemoveAll(db.fileSystem.PathJoin(directory, name)) // Its next use overwrites what remains.
+		}
 	}
 	db.cache = newBlockCache(options.CacheBytes/2 + 2*memtableBytes) // Pebble reserves its memtables from the cache.
 	db.options = newPebbleOptions(db.fileSystem, db.cache)

@@ -38,7 +38,7 @@ func (l *Ledger) rebuildIndex(ctx context.Context, update *indexUpdate, members 
 		}
 		defer func() { _ = db.fileSystem.RemoveAll(tables.directory) }() // The next Open removes what remains.
 		update.isRebuild = true
-		if err := l.writeObjectTables(ctx, update, tables); err != nil {
+		if err := writeObjectTables(ctx, l, update, tables); err != nil {
 			return err
 		}
 		heads := tables.newWriter()
@@ -47,35 +47,32 @@ func (l *Ledger) rebuildIndex(ctx context.Context, update *indexUpdate, members 
 			if err := cmp.Or(heads.finishTable(), db.failure.get()); err != nil {
 				return err
 			}
-			return tables.ingest(ctx)
+			return tables.ingest(ctx, pebble.KeyRange{Start: []byte(indexPrefix), End: makePrefixEnd(indexPrefix)})
 		})
 	})
 }
 
-func (l *Ledger) writeObjectTables(ctx context.Context, update *indexUpdate, tables *tableSet) error {
-	fileSystem := l.database.fileSystem
-	byID := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-id"))
-	defer byID.close()
-	bySHA256 := newSorter(fileSystem, fileSystem.PathJoin(tables.directory, "by-sha256"))
-	defer bySHA256.close()
-	var buffer []byte
-	tree := manifest.Tree{Root: update.target.ManifestRoot, Source: manifest.NewReadAhead(l.pages.stored)}
+func writeObjectTables(ctx context.Context, l *Ledger, update *indexUpdate, tables *tableSet) error {
+	sorted := update.sortedEntries
 	addEntry := func(entry manifest.Entry) bool {
-		buffer = appendSortRecord(buffer[:0], entry)
-		byID.add(buffer)
-		buffer = append(append(buffer[:0], entry.Object.SHA256[:]...), entry.Object.ID[:]...)
-		bySHA256.add(buffer)
+		sorted.add(entry)
 		return ctx.Err() == nil
 	}
+	var scanErr error
+	if sorted == nil {
+		sorted = newEntrySorter(l.database, tables.directory)
+		defer sorted.close()
+		scanErr = manifest.Tree{Root: update.target.ManifestRoot, Source: manifest.NewReadAhead(l.pages.stored)}.Scan("", manifest.Key{}, addEntry)
+	}
 	table := manifest.Table{Root: update.target.TableRoot, Source: manifest.NewReadAhead(l.pages.stored)}
-	if err := cmp.Or(tree.Scan("", manifest.Key{}, addEntry), scanStagedEntries(table, 0, addEntry), ctx.Err()); err != nil {
+	if err := cmp.Or(scanErr, scanStagedEntries(table, 0, addEntry), ctx.Err()); err != nil {
 		return err
 	}
 	var hashTables errgroup.Group
-	hashTables.Go(func() error { return writeHashTables(ctx, bySHA256, tables.newWriter()) })
+	hashTables.Go(func() error { return writeHashTables(ctx, sorted.bySHA256, tables.newWriter()) })
 	objects, aliases, purges := tables.newWriter(), tables.newWriter(), tables.newWriter()
 	var entries []manifest.Entry
-	err := byID.drain(func(records [][]byte) (err error) {
+	err := sorted.byID.drain(func(records [][]byte) (err error) {
 		entries, err = appendSortedEntries(entries[:0], records)
 		if err != nil {
 			return err
@@ -127,7 +124,7 @@ func appendSortedEntries(entries []manifest.Entry, records [][]byte) ([]manifest
 	return entries, nil
 }
 
-// tableSet collects the table files of one rebuild.
+// tableSet collects the table files of one ingestion.
 type tableSet struct {
 	database  *database
 	directory string
@@ -136,11 +133,16 @@ type tableSet struct {
 	paths []string
 }
 
-func (s *tableSet) ingest(ctx context.Context) error {
-	index := pebble.KeyRange{Start: []byte(indexPrefix), End: makePrefixEnd(indexPrefix)}
-	if _, err := s.database.pebble.IngestAndExcise(context.WithoutCancel(ctx), s.paths, nil, nil, index); err != nil {
+// ingest adds the tables. They replace every key of replaced, unless that is the zero value.
+func (s *tableSet) ingest(ctx context.Context, replaced pebble.KeyRange) (err error) {
+	if replaced.Valid() {
+		_, err = s.database.pebble.IngestAndExcise(context.WithoutCancel(ctx), s.paths, nil, nil, replaced)
+	} else {
+		err = s.database.pebble.Ingest(context.WithoutCancel(ctx), s.paths)
+	}
+	if err != nil {
 		// The ingestion may have taken effect, so the state in memory is no longer known to be right.
-		return s.database.failure.set(fmt.Errorf("replace the index: %w", err))
+		return s.database.failure.set(fmt.Errorf("ingest tables: %w", err))
 	}
 	return nil
 }

@@ -33,16 +33,20 @@ type spilledChunk struct {
 	checksum uint32
 }
 
-func newSorter(fileSystem vfs.FS, path string) *sorter {
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
-	return &sorter{fileSystem: fileSystem, path: path, file: file, err: err}
+// newSorter creates directory, and the file name in it. An error is reported by drain.
+func newSorter(fileSystem vfs.FS, directory, name string) *sorter {
+	s := &sorter{fileSystem: fileSystem, path: fileSystem.PathJoin(directory, name), err: fileSystem.MkdirAll(directory, 0o755)}
+	if s.err == nil {
+		s.file, s.err = fileSystem.Create(s.path, vfs.WriteCategoryUnspecified)
+	}
+	return s
 }
 
 // add copies record, which is shorter than 64 KiB. An error is reported by drain.
 func (s *sorter) add(record []byte) {
 	bucket := record[0]
 	buffer := s.buffers[bucket]
-	if len(buffer)+2+len(record) > sorterChunkBytes {
+	if len(buffer) > 0 && len(buffer)+2+len(record) > sorterChunkBytes {
 		if s.err == nil {
 			s.chunks[bucket] = append(s.chunks[bucket], spilledChunk{s.fileSize, len(buffer), crc32.ChecksumIEEE(buffer)})
 			s.fileSize += int64(len(buffer))
