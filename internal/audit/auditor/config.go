@@ -9,6 +9,7 @@ package auditor
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -51,6 +52,7 @@ type Ledger interface {
 	ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error
 	ChangeSet(epoch uint64) (changeset.Set, error)
 	ShardSummary(shard uint32) ledger.ShardSummary
+	SelectShards(shards iter.Seq[uint32], afterEpoch uint64) []uint32
 	SampleObject(random *rand.Rand, shards []uint32, filter ledger.SampleFilter) (ledger.ObjectRecord, bool, error)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -123,6 +124,10 @@ func (l *fakeLedger) ShardSummary(shard uint32) (summary ledger.ShardSummary) {
 		summary.LastAddedEpoch = max(summary.LastAddedEpoch, record.AddedEpoch)
 	}
 	return summary
+}
+
+func (l *fakeLedger) SelectShards(shards iter.Seq[uint32], afterEpoch uint64) []uint32 {
+	return slices.DeleteFunc(slices.Collect(shards), func(shard uint32) bool { return l.ShardSummary(shard).LastAddedEpoch <= afterEpoch })
 }
 
 // SampleObject is uniform by file, except that a draw by byte finds largeTestFile.

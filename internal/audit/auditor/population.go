@@ -40,13 +40,7 @@ type fileSelector struct{ config *Config }
 
 // listShards returns the shards of set that have live files and gained a file after afterEpoch.
 func (f fileSelector) listShards(set attestation.ShardSet, afterEpoch uint64) []uint32 {
-	var shards []uint32
-	for shard := range set.All() {
-		if summary := f.config.Ledger.ShardSummary(shard); summary.FileCount > 0 && summary.LastAddedEpoch > afterEpoch {
-			shards = append(shards, shard)
-		}
-	}
-	return shards
+	return f.config.Ledger.SelectShards(set.All(), afterEpoch)
 }
 
 func (f fileSelector) selectRetained(inventory *attestation.Inventory, shard uint32) attestation.IDRanges {
@@ -72,6 +66,10 @@ func (f fileSelector) selectAdded(inventory *attestation.Inventory, shards attes
 		return p
 	}
 	for _, shard := range f.listShards(shards, afterEpoch) {
+		if !inventory.Incomplete.Contains(shard) {
+			p.shards = append(p.shards, shard)
+			continue
+		}
 		epochs := attestation.EpochRange{First: afterEpoch + 1, Last: min(inventory.Epoch, f.config.Ledger.ShardSummary(shard).LastAddedEpoch)}
 		if gap := inventory.FindGap(shard); gap.Last < epochs.First || gap.First > epochs.Last {
 			p.shards = append(p.shards, shard)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
 
@@ -94,15 +95,13 @@ func (t *sharedTracker) findMajority(server int, outcomes ...attestation.Outcome
 // runTracker publishes a snapshot at each tick and after each report, and then wakes the audit loop.
 // It performs no I/O, so a slow disk delays no exclusion.
 func (s *Service) runTracker(ctx context.Context) {
-	ticker := time.NewTicker(s.tick)
-	defer ticker.Stop()
 	for {
 		s.RefreshSnapshot()
 		s.inbox.wakeLoop()
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-wakeup.AfterTick(s.tick):
 		case <-s.gossipInbox.wake:
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -17,8 +18,6 @@ import (
 func (s *Service) maintainAnchor(ctx context.Context) {
 	s.introduceAnchorPeers() // Otherwise the first save could drop them.
 	policy := s.ledger.Genesis().Policy
-	ticker := time.NewTicker(policy.AttestationMinInterval)
-	defer ticker.Stop()
 	for savedAt := time.Now(); ; {
 		anchor, state := s.anchor.Get(), s.ledger.Current()
 		if header, saved := state.Header, anchor.Checkpoint.Header; header.Epoch >= max(1, saved.Epoch) {
@@ -33,7 +32,7 @@ func (s *Service) maintainAnchor(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-state.Superseded():
-		case <-ticker.C:
+		case <-wakeup.AfterTick(policy.AttestationMinInterval):
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -263,7 +264,12 @@ func (s *Service) comparePeers(ctx context.Context) {
 // Every other server has it in each of its memberships.
 func (s *Service) contactOldestServer(ctx context.Context) {
 	isActive := func(server membership.Server) bool { return server.State == membership.ServerActive }
-	for wakeup.Sleep(ctx, time.Duration(len(s.ledger.Current().Voters))*contactIntervalPerVoter) == nil {
+	// An interval of whole seconds shares its wake-up with the other loops.
+	getInterval := func() time.Duration {
+		interval := time.Duration(len(s.ledger.Current().Voters)) * contactIntervalPerVoter
+		return cmp.Or(interval.Truncate(time.Second), interval)
+	}
+	for wakeup.SleepUntilTick(ctx, getInterval()) == nil {
 		state := s.ledger.Current()
 		index := slices.IndexFunc(state.Members.Servers, isActive)
 		if index < 0 || (len(state.Voters) > 1 && !slices.Contains(state.Voters, s.self)) {

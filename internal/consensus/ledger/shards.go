@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -50,6 +51,8 @@ type shardTable struct {
 	mutex     sync.RWMutex
 	summaries []packedSummary
 	segments  segmentCache
+	// lastAddedEpoch is at least that of each summary.
+	lastAddedEpoch uint64
 	// supersededFileCount and supersededByteCount are the sums over summaries, which every status request needs.
 	supersededFileCount, supersededByteCount int64
 }
@@ -57,7 +60,7 @@ type shardTable struct {
 func (t *shardTable) setSummary(shard uint32, packed packedSummary) {
 	t.supersededFileCount += int64(packed[4] - t.summaries[shard][4])
 	t.supersededByteCount += int64(packed[5] - t.summaries[shard][5])
-	t.summaries[shard] = packed
+	t.summaries[shard], t.lastAddedEpoch = packed, max(t.lastAddedEpoch, packed.getTotals().lastAddedEpoch)
 }
 
 func (t *shardTable) load(db *database, shardCount int) error {
@@ -109,6 +112,21 @@ func (l *Ledger) ShardSummary(shard uint32) ShardSummary {
 		FileCount: int64(packed[0]), ByteCount: int64(packed[1]), LastAddedEpoch: packed[2], LastAddedTime: time.UnixMilli(int64(packed[3])),
 		SupersededFileCount: int64(packed[4]), SupersededByteCount: int64(packed[5]),
 	}
+}
+
+// SelectShards returns, in order, those of shards that have live objects and have gained one after afterEpoch.
+func (l *Ledger) SelectShards(shards iter.Seq[uint32], afterEpoch uint64) (selected []uint32) {
+	l.shards.mutex.RLock()
+	defer l.shards.mutex.RUnlock()
+	if l.shards.lastAddedEpoch <= afterEpoch {
+		return nil
+	}
+	for shard := range shards {
+		if uint64(shard) < uint64(len(l.shards.summaries)) && (SampleFilter{AfterEpoch: afterEpoch}).weigh(l.shards.summaries[shard].getTotals()) > 0 {
+			selected = append(selected, shard)
+		}
+	}
+	return selected
 }
 
 // weighShards returns the result of [SampleFilter.weigh] for each of shards, which is 0 for one out of range.

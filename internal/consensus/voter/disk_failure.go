@@ -75,7 +75,7 @@ func (s *Service) GetDiskError() error {
 func (s *Service) watchDisk(ctx context.Context) {
 	var lastSequence uint64
 	var checkCount int
-	for wakeup.Sleep(ctx, diskCheckInterval) == nil {
+	for wakeup.SleepUntilTick(ctx, diskCheckInterval) == nil {
 		checkCount++
 		if sequence := s.loopSequence.Load(); sequence != lastSequence || sequence%2 == 1 {
 			lastSequence, checkCount = sequence, 0

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -15,13 +16,11 @@ func (s *Service) sampleClock(peer signing.PublicKey, response ExchangeResponse,
 
 // runClockProbes samples voters while exchanges with the neighbors reach too few of them.
 func (s *Service) runClockProbes(ctx context.Context) {
-	ticker := time.NewTicker(s.exchangeInterval)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-wakeup.AfterTick(s.exchangeInterval):
 		}
 		s.clock.removeUnreachable(s.config.Network.IsReachable)
 		var probes sync.WaitGroup

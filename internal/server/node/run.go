@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
@@ -156,12 +157,11 @@ func (s *Services) runRepairer(ctx context.Context) error {
 
 // watchServices passes notifications between the services, and returns when they must stop.
 func (n *node) watchServices(ctx context.Context, s *Services, dataVolume *volume.Volume, running *sync.WaitGroup) error {
-	ticker := time.NewTicker(volumeCheckInterval)
-	defer ticker.Stop()
-	inventoryChanges := s.Holdings.Changes()
+	tick, inventoryChanges := wakeup.AfterTick(volumeCheckInterval), s.Holdings.Changes()
 	for {
 		select {
-		case <-ticker.C:
+		case <-tick:
+			tick = wakeup.AfterTick(volumeCheckInterval)
 			if err := dataVolume.Check(); err != nil {
 				return err
 			}

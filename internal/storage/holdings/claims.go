@@ -122,11 +122,6 @@ func (c *claims) markOccupied(shard uint32) {
 	c.shards[shard] |= isOccupied
 }
 
-// lacksObjects reports whether shard is assigned or claimed, and known to lack objects.
-func (c *claims) lacksObjects(shard uint32) bool {
-	return c.has(shard, isIncomplete) || c.shortfalls[shard] != nil
-}
-
 // listShards returns, in ascending order, the shards for which isSelected is true.
 func (c *claims) listShards(isSelected func(shard uint32) bool) (shards []uint32) {
 	for shard := range uint32(len(c.shards)) {

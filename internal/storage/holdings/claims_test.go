@@ -145,7 +145,7 @@ func TestInventoryNeverCoversAnAbsentObjectAndRecovers(t *testing.T) {
 		m.setStored(true, 1)
 		for shard := range uint32(1 << modelShardBits) {
 			m.claims.assign(shard, true)
-			if m.claims.has(shard, needsScan) || m.claims.lacksObjects(shard) {
+			if m.claims.has(shard, needsScan|isIncomplete) || m.claims.shortfalls[shard] != nil {
 				m.scanShard(shard)
 			}
 		}

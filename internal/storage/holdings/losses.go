@@ -32,8 +32,16 @@ func (t *lossTracker) IncompleteShards() (shards []uint32) {
 	if t.links.isAdopting.Load() {
 		return nil
 	}
-	t.inventory.update(func(c *claims) { shards = c.listShards(c.lacksObjects) })
-	return shards
+	t.inventory.update(func(c *claims) {
+		shards = slices.Collect(maps.Keys(c.shortfalls)) // The repairer polls this, and a lookup for each shard would be most of its cost.
+		for shard, flags := range c.shards {
+			if flags&isIncomplete != 0 {
+				shards = append(shards, uint32(shard))
+			}
+		}
+	})
+	slices.Sort(shards)
+	return slices.Compact(shards)
 }
 
 // MissingObjects scans shard and returns up to limit of the live objects that the store lacks and has

@@ -239,14 +239,14 @@ func (s *Service) runCollector(ctx context.Context) {
 	s.store.SetOrphanRetention(s.getRetention)
 	defer s.suspended.close()
 	ready := s.config.Ready
-	for {
+	for passCount := 0; ; passCount++ {
 		s.logFailure("measure free space", s.store.RefreshSpace())
 		s.logFailure("end decided pins", s.endDecidedPins())
 		s.logFailure("delete orphans", s.deleteOrphans())
 		s.suspended.abortIf(s.isAbandoned)
 		s.collectPurges(ctx)
 		s.logFailure("list quarantined objects", s.findQuarantined(s.IsFull() || s.IsDraining()))
-		s.checkAccess()
+		s.checkAccess(passCount)
 		s.store.ShrinkCache()
 		s.updateFull()
 		select {

@@ -56,8 +56,10 @@ func (m *spaceMonitor) GetAccessError() (err error) {
 	return err
 }
 
-func (m *spaceMonitor) checkAccess() {
-	err := m.store.CheckAccess()
+// checkAccess takes the number of earlier calls. A remount or a recursive change of the owner shows in the top directories,
+// so the others, which cost 3% of an idle server's CPU time, are checked only at the start, after an error, and in one call of ten.
+func (m *spaceMonitor) checkAccess(callCount int) {
+	err := m.store.CheckAccess(callCount%10 == 0 || m.GetAccessError() != nil)
 	m.logFailure("check write access", err)
 	m.inventory.update(func(*claims) { m.accessErr = err })
 }

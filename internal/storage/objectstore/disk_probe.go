@@ -90,7 +90,7 @@ func (d *disk) probeWrites() (isChanged bool) {
 func (set *DiskSet) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for wakeup.Sleep(ctx, set.options.Timeout/probesPerTimeout) == nil {
+	for wakeup.SleepUntilTick(ctx, set.options.Timeout/probesPerTimeout) == nil {
 		set.mutex.Lock()
 		for directory, slot := range set.slots {
 			if d := slot.disk; !slot.isProbing && time.Now().After(slot.nextProbeAt) {

@@ -147,8 +147,13 @@ func newTemporaryPath() string {
 func IsLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) }
 
 // CheckAccess returns the error of the first directory of the store in which this process may not create a file.
-func (s *Store) CheckAccess() error {
-	return s.directory.CheckAccess(append(listObjectDirectories(), pinsName))
+// It checks the hundreds of prefix directories only if includesPrefixes.
+func (s *Store) CheckAccess(includesPrefixes bool) error {
+	directories := append([]string{temporaryName}, fileKinds[:]...)
+	if includesPrefixes {
+		directories = listObjectDirectories()
+	}
+	return s.directory.CheckAccess(append(directories, pinsName))
 }
 
 func listObjectDirectories() []string {

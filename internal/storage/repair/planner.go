@@ -119,7 +119,7 @@ func NewPlanner(policy membership.Policy, self signing.PublicKey, startedAt time
 func (p *Planner) Plan(input Input) Plan {
 	p.observeEpoch(input)
 	v := p.newView(input)
-	if !p.basis.update(v, p.lastAddedEpoch, p.isStarting(v.Now)) && !p.hadTimers {
+	if !p.basis.update(v, p.lastAddedEpoch, p.isStarting(v.Now), len(p.filledAt)) && !p.hadTimers {
 		return p.plan
 	}
 	plan := Plan{Emergencies: map[uint32]Emergency{}, Revision: p.plan.Revision + 1}
@@ -182,7 +182,7 @@ func (p *Planner) Plan(input Input) Plan {
 	plan.AtRisk = attestation.NewShardSet(slices.AppendSeq(p.waitingShards, maps.Keys(p.emergencies))...)
 	plan.OwnCopies, plan.UrgentOwnCopies = attestation.NewShardSet(ownCopies...), attestation.NewShardSet(urgentOwnCopies...)
 	plan.FirstCopies, plan.Uncopied = firstCopies.listShards()
-	p.plan, p.hadTimers = plan, isPostponed || len(p.filledAt)+len(p.auditLags)+len(p.emergencies) > 0
+	p.plan, p.hadTimers = plan, isPostponed || len(p.auditLags)+len(p.emergencies) > 0
 	return plan
 }
 

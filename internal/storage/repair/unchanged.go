@@ -13,7 +13,9 @@ type planBasis struct {
 	// Epochs after lastAddedEpoch add no file, so requiredEpoch is capped at it.
 	lastAddedEpoch, requiredEpoch uint64
 	isStarting                    bool
-	servers                       []serverBasis
+	// newShardCount falls when the grace period of a shard ends. It rises only with lastAddedEpoch.
+	newShardCount int
+	servers       []serverBasis
 }
 
 type serverBasis struct {
@@ -22,13 +24,14 @@ type serverBasis struct {
 }
 
 // update records the basis of v, and reports whether it differs from the previous one.
-func (b *planBasis) update(v *view, lastAddedEpoch uint64, isStarting bool) (isChanged bool) {
+func (b *planBasis) update(v *view, lastAddedEpoch uint64, isStarting bool, newShardCount int) (isChanged bool) {
 	requiredEpoch := min(v.requiredEpoch, lastAddedEpoch)
-	isChanged = b.table != v.table || b.lastAddedEpoch != lastAddedEpoch || b.requiredEpoch != requiredEpoch || b.isStarting != isStarting
+	isChanged = b.table != v.table || b.lastAddedEpoch != lastAddedEpoch || b.requiredEpoch != requiredEpoch || b.isStarting != isStarting ||
+		b.newShardCount != newShardCount
 	if b.table != v.table {
 		b.servers = make([]serverBasis, len(v.servers))
 	}
-	b.table, b.lastAddedEpoch, b.requiredEpoch, b.isStarting = v.table, lastAddedEpoch, requiredEpoch, isStarting
+	b.table, b.lastAddedEpoch, b.requiredEpoch, b.isStarting, b.newShardCount = v.table, lastAddedEpoch, requiredEpoch, isStarting, newShardCount
 	for index, status := range v.servers {
 		previous, current := b.servers[index], serverBasis{status, v.isLost(status)}
 		isChanged = isChanged || previous.isLost != current.isLost || previous.status != status && !isEquivalent(previous.status, status, requiredEpoch)

@@ -49,7 +49,7 @@ func newDisplacer(s *Service) *displacer {
 
 func (s *Service) runDisplacer(ctx context.Context) {
 	d := newDisplacer(s)
-	for wakeup.Sleep(ctx, s.pollInterval) == nil {
+	for wakeup.SleepUntilTick(ctx, s.pollInterval) == nil {
 		d.update(ctx)
 	}
 }

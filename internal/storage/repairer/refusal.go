@@ -58,7 +58,7 @@ func (s *Service) trackRefusals(ctx context.Context) {
 		if err == nil || s.refusedShards.Load() != nil {
 			s.refusedShards.Store(new(slices.Concat(scan.shards, s.listRefusedShards(false))))
 		}
-		if wakeup.Sleep(ctx, s.pollInterval) != nil {
+		if wakeup.SleepUntilTick(ctx, s.pollInterval) != nil {
 			return
 		}
 	}

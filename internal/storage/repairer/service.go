@@ -190,21 +190,19 @@ func (s *Service) Run(ctx context.Context) error {
 	workers.Go(func() { s.trackRefusals(ctx) })
 	workers.Go(func() { s.runDisplacer(ctx) })
 	workers.Go(func() {
-		for wakeup.Sleep(ctx, s.pollInterval) == nil {
+		for wakeup.SleepUntilTick(ctx, s.pollInterval) == nil {
 			if input, ok := s.readInput(); ok {
 				s.measureHealth(input, s.config.Policy.RepairStartTimeout) // It records an incident that nobody watches.
 			}
 		}
 	})
-	ticker := time.NewTicker(s.pollInterval)
-	defer ticker.Stop()
 	var state pollState
 	for {
 		s.poll(&state)
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-wakeup.AfterTick(s.pollInterval):
 		}
 	}
 }
