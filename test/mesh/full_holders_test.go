@@ -4,16 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
 
-// See journal/relayed-upload-onto-full-servers.md.
-func TestKnownIssueFullServersMissARelayedUpload(t *testing.T) {
+func TestFullServersStoreARelayedUploadThatFits(t *testing.T) {
 	const storedBytes, fileCount = 12_000_000, 40
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 7, ShardBits: 3})
 	large := mesh.publishAndWait("data", 1, dataset.FixedSize(storedBytes))[0]
@@ -27,8 +24,5 @@ func TestKnownIssueFullServersMissARelayedUpload(t *testing.T) {
 	sourceDirectory := filepath.Join(mesh.Directory(), "source")
 	mesh.require(os.Mkdir(filepath.Join(sourceDirectory, "relayed"), 0o700))
 	mesh.require(os.Link(filepath.Join(sourceDirectory, large.Path), filepath.Join(sourceDirectory, "relayed", "large")))
-	files := mesh.publish("relayed", fileCount, dataset.FixedSize(2000))
-	time.Sleep(5 * time.Second)
-	actual, expected := countStoredFiles(servers, files), len(servers)*fileCount
-	knownissue.ExpectFailure(t, actual == expected, "copyCount=%d, expected %d", actual, expected)
+	mesh.waitForCopies(servers, mesh.publish("relayed", fileCount, dataset.FixedSize(2000)))
 }

@@ -159,7 +159,13 @@ func (m *testMesh) partitionKeepingConfig(mask int) (sides [2][]testnet.Server) 
 }
 
 func TestPartitionsLeaveNoExtraHoldersAndBlockNoSave(t *testing.T) {
-	const fileSize = 16_000
+	// The last batch, of 80 files, is relayed above 2 MiB.
+	for name, fileSize := range map[string]int64{"pushed": 16_000, "relayed": 32_000} {
+		t.Run(name, func(t *testing.T) { testSaveAfterPartitions(t, fileSize) })
+	}
+}
+
+func testSaveAfterPartitions(t *testing.T, fileSize int64) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 12, ShardBits: 6})
 	files, servers := mesh.publishAndWait("data", 400, dataset.FixedSize(fileSize)), mesh.State().Servers
 	mesh.restartWithStorage(servers, func(server testnet.Server, storage *config.Storage) {

@@ -206,6 +206,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 		Inbound: s.inbound, Network: s.Network, Now: s.Gossip.Now,
 		HasDiskFailure:   func(server signing.PublicKey) bool { return s.Voter.HasDiskFailure(server) },
 		GetMonthlyBudget: func() (int64, bool) { return s.bandwidth.GetMonthlyBudget() },
+		IsUploading:      func(id content.ID) bool { return s.uploads.receiver.Offers.IsUploading(id) },
 		Holdings:         applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {

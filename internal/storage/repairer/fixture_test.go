@@ -92,7 +92,7 @@ func openFixture(t *testing.T, archive membershiptest.Archive, serverIndex int, 
 	f.receiver = receiver.New(receiver.Config{ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: f.ledger, Storage: storage})
 	f.Service, err = New(Config{
 		Server: key.Public(), Policy: policy, Ledger: f.ledger, Holdings: f.holdings, Downloader: f, Snapshot: f.takeSnapshot,
-		Network: failingNetwork{},
+		Network: failingNetwork{}, IsUploading: f.receiver.Offers.IsUploading,
 		Locator: &catalog.Locator{Self: key.Public(), ShardBits: testShardBits, Snapshot: f.takeSnapshot},
 	})
 	if err != nil {

@@ -80,7 +80,7 @@ func (s *Service) runJob(ctx context.Context, j *job) (failed map[uint32]bool, i
 }
 
 // listMissing returns the objects that the shards of j lack, shard by shard, and logs the start.
-// skipped has the shards that lack further objects, for which there is no space.
+// skipped has the shards that lack further objects: without space, or left to a running upload.
 func (s *Service) listMissing(j *job) (objects []content.Object, failed, skipped map[uint32]bool) {
 	failed, skipped = map[uint32]bool{}, map[uint32]bool{}
 	var started []task
@@ -91,11 +91,14 @@ func (s *Service) listMissing(j *job) (objects []content.Object, failed, skipped
 			failed[t.shard] = true
 		}
 		skipped[t.shard] = s.config.Holdings.HasSkippedObjects(t.shard)
+		neededCount := len(missing)
 		if s.config.Holdings.IsFull() || s.config.Holdings.IsDraining() {
-			neededCount := len(missing)
 			missing = s.selectForFullServer(t, missing)
-			skipped[t.shard] = skipped[t.shard] || len(missing) < neededCount
 		}
+		if !t.isEmergency && s.config.IsUploading != nil {
+			missing = slices.DeleteFunc(missing, func(object content.Object) bool { return s.config.IsUploading(object.ID) })
+		}
+		skipped[t.shard] = skipped[t.shard] || len(missing) < neededCount
 		if len(missing) == 0 || err != nil {
 			continue
 		}

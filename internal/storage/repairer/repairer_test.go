@@ -30,6 +30,20 @@ func TestServerFetchesEachMissedFileOnce(t *testing.T) {
 	}
 }
 
+func TestRoutineRepairLeavesAFileToItsRunningUpload(t *testing.T) {
+	t.Parallel()
+	f, data := newFixture(t, 7), []byte("still arriving") // With 4 operators the copy is an emergency.
+	uploading := []content.Object{content.DescribeBytes(data)}
+	endUpload := f.receiver.Offers.AddOffer(uploading)
+	objects := f.publish(60, data)
+	f.waitUntil("the other files are stored", func() bool { return f.countStored(objects) >= 60 })
+	if actual := f.countStored(uploading); actual != 0 {
+		t.Errorf("storedCount=%d during the upload, expected 0", actual)
+	}
+	endUpload()
+	f.waitUntilStored(objects)
+}
+
 func TestUnavailableFileDoesNotBlockOthersAndIsRetried(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 4)

@@ -93,7 +93,7 @@ type Network interface {
 	Call(ctx context.Context, to signing.PublicKey, method string, request []byte) ([]byte, error)
 }
 
-// Config configures a [Service]. Inbound, Now, GetMonthlyBudget, HasDiskFailure, Logger and Metrics may be nil.
+// Config configures a [Service]. Inbound, Now, GetMonthlyBudget, HasDiskFailure, IsUploading, Logger and Metrics may be nil.
 type Config struct {
 	// Server is the local server's key.
 	Server     signing.PublicKey
@@ -114,8 +114,10 @@ type Config struct {
 	HasDiskFailure func(voter signing.PublicKey) bool
 	// GetMonthlyBudget returns the bytes that readers may still get under the monthly cap, if there is one.
 	GetMonthlyBudget func() (remainingBytes int64, isCapped bool)
-	Logger           *slog.Logger
-	Metrics          prometheus.Registerer
+	// IsUploading reports whether a running upload is about to store an object.
+	IsUploading func(content.ID) bool
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Service is one server's repair. Its methods are safe for concurrent use.

@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -63,6 +62,10 @@ func (c *collector) newAssignment() assignment {
 	}
 	if !a.hasVerifiedQuorum() {
 		clear(a.isVerified)
+	} else {
+		for serverIndex, isVerified := range a.isVerified {
+			a.loads[serverIndex].isSuspect = a.loads[serverIndex].isSuspect || !isVerified
+		}
 	}
 	// The window extends past a draining server, as it does for reads and repair.
 	for serverIndex, server := range c.Members.Servers {
@@ -169,50 +172,20 @@ func (a assignment) assignStarved(isSelected func(count int) bool) {
 	}
 }
 
-// assignRanked uses the best-ranked Policy.RankedHolderCount servers. A small batch goes to all ranks of the holder
-// target. A relayed one goes to the quorum of those that is predicted to finish first, largest item first,
-// and to the others as soon as one of that quorum fails or lags.
+// assignRanked gives each item to all ranks of the holder target, and to as many of the
+// other Policy.RankedHolderCount ranks as its quorum needs.
 func (a assignment) assignRanked() {
-	indexes := make([]int, len(a.Items))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortStableFunc(indexes, func(left, right int) int { return cmp.Compare(a.Items[right].Object.Size, a.Items[left].Object.Size) })
-	holderTarget, firstIndexes := a.Policy.HolderTarget(a.Members.StoringOperatorCount()), map[content.Object]int{}
-	for _, index := range indexes {
+	holderTarget := a.Policy.HolderTarget(a.Members.StoringOperatorCount())
+	for index := range a.Items {
 		if a.hasEnoughCandidates(index) {
 			continue
 		}
-		ranking, object := slices.Clone(a.table.FindWindow(a.getShard(index), &a.Policy, nil)), a.Items[index].Object
-		if firstIndex, isRepeated := firstIndexes[object]; isRepeated && len(a.states[index].offered) == 0 { // With the same holders it is sent once.
-			ranking = slices.Concat(a.holders[firstIndex], ranking)
-		} else if a.isRelayed {
-			firstIndexes[object] = index
-			a.sortByFinishTime(ranking[:min(holderTarget, len(ranking))], object.Size)
-		}
-		needsEveryRank := !a.isRelayed || len(a.states[index].offered) > 0
-		for rank, serverIndex := range ranking {
-			if isNeeded := (rank < holderTarget && needsEveryRank) || !a.hasEnoughCandidates(index); isNeeded && !slices.Contains(a.states[index].offered, serverIndex) {
+		for rank, serverIndex := range a.table.FindWindow(a.getShard(index), &a.Policy, nil) {
+			if isNeeded := rank < holderTarget || !a.hasEnoughCandidates(index); isNeeded && !slices.Contains(a.states[index].offered, serverIndex) {
 				a.assign(index, serverIndex)
 			}
 		}
 	}
-}
-
-// sortByFinishTime puts the servers last that are unverified, or have recently failed.
-func (a assignment) sortByFinishTime(servers []placement.ServerIndex, byteCount int64) {
-	getCost := func(server placement.ServerIndex) float64 {
-		const penalty = 1e9
-		cost := a.predictFinishTime(server, byteCount).Seconds()
-		if !a.isVerified[server] {
-			cost += penalty
-		}
-		if a.loads[server].hasFailed {
-			cost += penalty
-		}
-		return cost
-	}
-	slices.SortStableFunc(servers, func(left, right placement.ServerIndex) int { return cmp.Compare(getCost(left), getCost(right)) })
 }
 
 // assignExtension uses the verified servers that the window gains while few ranked ones are verified.

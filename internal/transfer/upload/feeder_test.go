@@ -2,7 +2,6 @@ package upload
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -11,7 +10,7 @@ import (
 
 func TestSlowFeederIsReplaced(t *testing.T) {
 	const size, slowBytesPerSecond, fastBytesPerSecond = 100 << 20, 100_000, 20_000_000
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		mesh := &linkMesh{archive: archive, getEpoch: func() uint64 { return 0 }}
 		batch := mesh.newBatch(1, size)
 		feeder := placement.New(batch.Members, batch.Policy.ShardBits).RankAll(content.Shard(batch.Items[0].Object.ID, batch.Policy.ShardBits))[0]

@@ -3,7 +3,6 @@ package upload
 import (
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -12,7 +11,7 @@ import (
 )
 
 func TestFullSiblingDoesNotDelayAnUpload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		siblings := membershiptest.New(1, 2)
 		mesh := &fakeMesh{
 			largeArchive: &siblings, behaviors: []behavior{full}, substitution: &Substitution{Delay: substitutionDelay}, isVerified: func(int) bool { return true },

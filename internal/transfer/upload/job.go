@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A holder is starved if, in starvationTimeout, it fetches less than the publisher has sent in that time over starvationFactor.
-	// That leaves it the time to replace two silent sources.
+	// A holder is starved if, in starvationTimeout, it fetches less than the publisher has sent in that time, or its link carries,
+	// over starvationFactor. That leaves it the time to replace two silent sources.
 	starvationTimeout = 8 * time.Second
 	starvationFactor  = 64
 	// maxStarvationCount is the count from which the publisher sends the bytes to a holder itself.
@@ -91,7 +91,11 @@ func (t *transfer) awaitJob(ctx context.Context, id string, reportStall func()) 
 		if byteCount > receivedBytes {
 			receivedBytes, progressTime = byteCount, now
 		}
-		minBytes := max(progressQuantum, int64(phase.bytesPerSecond*starvationTimeout.Seconds()/starvationFactor))
+		expectedRate := phase.bytesPerSecond
+		if linkMbit := t.batch.Members.Servers[t.server].LinkMbit; linkMbit > 0 {
+			expectedRate = min(expectedRate, float64(linkMbit)*1e6/8)
+		}
+		minBytes := max(progressQuantum, int64(expectedRate*starvationTimeout.Seconds()/starvationFactor))
 		switch {
 		case now.Sub(getLatest(progressTime, startTime)) > failureTimeout+2*t.estimateDiskTime():
 			return result, fmt.Errorf("no progress after receivedBytes=%d", receivedBytes)
@@ -136,7 +140,7 @@ func (t *transfer) callJob(ctx context.Context, query string) (protocol.UploadRe
 	return t.exchange(request)
 }
 
-// cancelJob ends a job whose bytes another upload, or the holder's repair, is about to deliver.
+// cancelJob ends a job whose bytes are not needed, or that another upload is about to deliver.
 func (t *transfer) cancelJob(ctx context.Context, id string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallTimeout)
 	defer cancel()

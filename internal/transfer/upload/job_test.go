@@ -18,13 +18,17 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // peerParameter marks the request with which relayingMesh delivers the bytes of a job.
 const peerParameter = "peer"
+
+const fakeJobTimeout = 10 * time.Minute
 
 // relayingMesh adds jobs to holders that only take pushes. A job receives each object once a source has signed for it.
 type relayingMesh struct {
@@ -67,6 +71,14 @@ func (r jobReader) Read(buffer []byte) (int, error) {
 	clear(buffer)
 	r.job.receivedBytes.Add(int64(len(buffer)))
 	return len(buffer), nil
+}
+
+// testWithJobs runs test in virtual time, and then lets the jobs end that have outlasted their batches.
+func testWithJobs(t *testing.T, test func(*testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(2 * fakeJobTimeout)
+		test(t)
+	})
 }
 
 // addRelays wraps the transport of batch.
@@ -120,7 +132,7 @@ func (m *relayingMesh) RoundTrip(request *http.Request) (*http.Response, error) 
 	if err != nil || response.StatusCode != http.StatusOK || len(offer.Sources) == 0 {
 		return response, err
 	}
-	ctx, cancel := context.WithCancel(context.WithoutCancel(request.Context()))
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), fakeJobTimeout)
 	job := &fakeJob{ctx: ctx, cancel: cancel, done: make(chan struct{})}
 	m.jobs.Store(request.URL.Query().Get(protocol.UploadIDParameter), job)
 	m.jobs.Store(listKey, job)
@@ -183,7 +195,7 @@ func TestPublisherSendsEachByteOnceUnlessHoldersWithholdIt(t *testing.T) {
 		"one operator":                  {1, nil, 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testWithJobs(t, func(t *testing.T) {
 				mesh := newMeshOf(test.operatorCount, test.behaviors)
 				batch := mesh.newBatch(make([]byte, relayedSize))
 				getRelays(batch).isWithholding = func(server uint32) bool { return mesh.findRank(server) < test.withholdingCount }
@@ -197,8 +209,36 @@ func TestPublisherSendsEachByteOnceUnlessHoldersWithholdIt(t *testing.T) {
 	}
 }
 
+func TestEveryRankedHolderStoresABatchAfterItsPublisherHasReturned(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
+		const slowIndex, size = 6, 64 << 20
+		mesh := &linkMesh{archive: membershiptest.New(7, 7), getEpoch: func() uint64 { return 0 }}
+		batch := mesh.newBatch(1, size)
+		slowServer := placement.New(batch.Members, batch.Policy.ShardBits).RankAll(content.Shard(batch.Items[0].Object.ID, batch.Policy.ShardBits))[slowIndex]
+		mesh.getBytesPerSecond = func(index int) int64 {
+			if index == int(slowServer) {
+				return size / 20
+			}
+			return size
+		}
+		countCopies := func() (copyCount int) {
+			for range getRelays(batch).copies.Range {
+				copyCount++
+			}
+			return copyCount
+		}
+		if err := batch.Run(t.Context(), acceptReceipts); err != nil || countCopies() == 7 {
+			t.Fatalf("Run = %v with copyCount=%d, expected nil before the slow holder's copy", err, countCopies())
+		}
+		time.Sleep(time.Minute)
+		if actual, pushedBytes := countCopies(), getRelays(batch).pushedBytes.Load(); actual != 7 || pushedBytes > size+size/100 {
+			t.Errorf("copyCount=%d after pushedBytes=%d, expected 7 after one push", actual, pushedBytes)
+		}
+	})
+}
+
 func TestHolderThatOnlyClaimsProgressCannotHangAnUpload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		batch, claimedBytes := newMeshOf(2, nil).newBatch(make([]byte, relayedSize)), int64(0)
 		honest := getRelays(batch)
 		batch.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
@@ -217,7 +257,7 @@ func TestHolderThatOnlyClaimsProgressCannotHangAnUpload(t *testing.T) {
 
 func TestWaitingForJobsDoesNotLowerTheRateThatTheyNeed(t *testing.T) {
 	const bytesPerSecond = 10_000
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		batch, startTime := newMeshOf(3, nil).newBatch(make([]byte, relayedSize)), time.Now()
 		relays := getRelays(batch)
 		relays.isWithholding = func(uint32) bool { return true }

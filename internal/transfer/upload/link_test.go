@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -94,7 +93,7 @@ func (m *bufferedMesh) newBatch(itemCount int, size int64) Batch {
 func acceptReceipts([]changeset.AttachedReceipt) error { return nil }
 
 func TestHolderThatDrainsALargeBufferIsNotCancelled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		mesh := &bufferedMesh{archive: membershiptest.New(4, 4), bufferBytes: 8 << 20}
 		mesh.getLimiter = func(int) *rate.Limiter { return rate.NewLimiter(50_000, packetBytes) }
 		if err := mesh.newBatch(1, 7_000_000).Run(t.Context(), acceptReceipts); err != nil {
@@ -107,7 +106,7 @@ func TestSlowUplinkSendsNoByteTwice(t *testing.T) {
 	const serverCount, itemCount, size = 100, 1000, 10_000
 	largeArchive := membershiptest.New(serverCount, serverCount)
 	for _, reportsProgress := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		testWithJobs(t, func(t *testing.T) {
 			uplink := rate.NewLimiter(125_000, packetBytes)
 			mesh := &bufferedMesh{archive: largeArchive, bufferBytes: 96 << 10, isUplinkLimited: true, getLimiter: func(int) *rate.Limiter { return uplink }}
 			batch := mesh.newBatch(itemCount, size)
@@ -124,7 +123,7 @@ func TestSlowUplinkSendsNoByteTwice(t *testing.T) {
 
 func TestPriorityFlowGetsASlowUplink(t *testing.T) {
 	const changeBytes, bytesPerSecond = 2 << 20, 125_000
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		uplink := rate.NewLimiter(bytesPerSecond, packetBytes)
 		mesh := &bufferedMesh{archive: archive, bufferBytes: 96 << 10, isUplinkLimited: true, getLimiter: func(int) *rate.Limiter { return uplink }}
 		batch := mesh.newBatch(1, 4<<20)
@@ -148,7 +147,7 @@ func TestPriorityFlowGetsASlowUplink(t *testing.T) {
 }
 
 func TestSmallUploadsStayWithinTheDescriptorBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		var link Link
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

@@ -14,7 +14,8 @@ const failureMemory = time.Minute
 type serverLoad struct {
 	// byteCount is the size of its running transfers.
 	byteCount int64
-	hasFailed bool
+	// isSuspect marks a server that has recently failed, or is unverified. It is the last choice as a source.
+	isSuspect bool
 }
 
 // loadTable is safe for concurrent use. The zero value is usable.
@@ -27,7 +28,7 @@ type loadTable struct {
 func (l *loadTable) getLoad(server signing.PublicKey) serverLoad {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return serverLoad{byteCount: l.byteCounts[server], hasFailed: time.Since(l.failureTimes[server]) < failureMemory}
+	return serverLoad{byteCount: l.byteCounts[server], isSuspect: time.Since(l.failureTimes[server]) < failureMemory}
 }
 
 func (l *loadTable) addBytes(server signing.PublicKey, byteCount int64) {

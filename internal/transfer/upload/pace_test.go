@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -95,7 +94,7 @@ func (m *linkMesh) newBatch(itemCount int, size int64) Batch {
 }
 
 func TestSlowUploadEndsWithValidReceiptsWhileEpochsPassQuickly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		startTime := time.Now()
 		mesh := &linkMesh{
 			archive: archive, getBytesPerSecond: func(index int) int64 { return 100_000 + 10_000*int64(index) },
@@ -117,7 +116,7 @@ func TestSlowUploadEndsWithValidReceiptsWhileEpochsPassQuickly(t *testing.T) {
 func TestSlowAndPausedHoldersDoNotSetThePaceOfABatch(t *testing.T) {
 	const serverCount, itemCount, size, slowBytesPerSecond = 60, 512, 1 << 20, 50_000_000 / 8
 	largeArchive := membershiptest.New(serverCount, serverCount)
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		factors := [...]int64{0, 1, 1, 1, 10, 10, 10, 10, 40, 40}
 		mesh := &linkMesh{
 			archive: largeArchive, getEpoch: func() uint64 { return 0 },

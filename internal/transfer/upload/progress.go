@@ -17,7 +17,7 @@ import (
 const (
 	// pollInterval is the time without a write after which a holder is asked how much it has read.
 	pollInterval = time.Second
-	// A relayed batch has no spare transfers, so one is stalled after silenceTimeout without progress or an answer.
+	// Other holders depend on a transfer of a relayed batch, so it is stalled after silenceTimeout without progress or an answer.
 	silenceTimeout = 2500 * time.Millisecond
 )
 

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A batch is relayed if it exceeds minRelayedBytes plus offerBytesPerItem for each item. Round trips
-	// and timeouts decide the time of a smaller one, so it is pushed to every ranked holder at once.
+	// and timeouts decide the time of a smaller one, so the publisher is the source of every holder.
 	minRelayedBytes   = 2 << 20
 	offerBytesPerItem = 256
 	// assumedLinkMbit stands in for a link rate that is not certified.
@@ -33,7 +33,7 @@ func (b Batch) isWorthRelaying() bool {
 	return savedBytes > minRelayedBytes
 }
 
-// router decides which holders are the first to receive an item, and from where. It has one round of an [assignment].
+// router decides from where each holder receives an item. It has one round of an [assignment].
 type router struct {
 	*collector
 	// loads is by server index, and includes this round.
@@ -74,21 +74,27 @@ func computeTransferTime(byteCount int64, linkMbit int) time.Duration {
 	return time.Duration(float64(byteCount) * 8 / float64(linkMbit) * float64(time.Microsecond))
 }
 
-// predictFinishTime returns when server would have received byteCount further bytes.
-func (r *router) predictFinishTime(server placement.ServerIndex, byteCount int64) time.Duration {
-	return computeTransferTime(r.loads[server].byteCount+byteCount, r.linkMbits[server]) + setupRoundTripCount*r.getRoundTrip(server)
+// getSourceMbit returns the rate that other holders can expect from server.
+func (r *router) getSourceMbit(server placement.ServerIndex) int {
+	if r.loads[server].isSuspect {
+		return 0
+	}
+	return r.linkMbits[server]
 }
 
-// selectFeeder returns the server that the publisher reaches fastest, or the first of several.
-func (r *router) selectFeeder(servers []placement.ServerIndex) placement.ServerIndex {
+// sortFeeders returns holders of an item in the order in which they become its feeder: the one that the publisher
+// reaches fastest first, and equal ones by rank. Jobs try their sources in that order too, so that the first one
+// that they ask after a feeder has failed is its successor, and no jobs wait for each other.
+func (r *router) sortFeeders(index int, holders []placement.ServerIndex) []placement.ServerIndex {
 	getWindowTime := func(server placement.ServerIndex) time.Duration {
-		if r.loads[server].hasFailed {
+		if r.loads[server].isSuspect {
 			return math.MaxInt64
 		}
 		return max(r.getRoundTrip(server), computeTransferTime(connectionWindowBytes, r.linkMbits[server]))
 	}
-	return slices.MinFunc(servers, func(left, right placement.ServerIndex) int {
-		return cmp.Compare(getWindowTime(left), getWindowTime(right))
+	offered := r.states[index].offered
+	return slices.SortedFunc(slices.Values(holders), func(left, right placement.ServerIndex) int {
+		return cmp.Or(cmp.Compare(getWindowTime(left), getWindowTime(right)), slices.Index(offered, left)-slices.Index(offered, right))
 	})
 }
 
@@ -124,7 +130,7 @@ func (r *router) routeItem(index int, holders []placement.ServerIndex) {
 			}
 		}
 		if len(eligible) > 0 {
-			feeders = []placement.ServerIndex{r.selectFeeder(eligible)}
+			feeders = r.sortFeeders(index, eligible)[:1]
 			holders = slices.DeleteFunc(slices.Clone(holders), func(server placement.ServerIndex) bool { return server == feeders[0] })
 			r.addItem(r.pushes, feeders[0], index)
 		}
@@ -144,20 +150,19 @@ func (r *router) listWaitingServers(index int) []placement.ServerIndex {
 // then the others, since any of them may become the feeder. Once the item has a receipt, each reads from an origin.
 func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex) {
 	slices.SortStableFunc(holders, func(left, right placement.ServerIndex) int {
-		return cmp.Or(r.linkMbits[right]-r.linkMbits[left], cmp.Compare(r.getRoundTrip(left), r.getRoundTrip(right)))
+		return cmp.Or(r.getSourceMbit(right)-r.getSourceMbit(left), cmp.Compare(r.getRoundTrip(left), r.getRoundTrip(right)))
 	})
-	waiting := r.listWaitingServers(index)
+	successors := r.sortFeeders(index, slices.Concat(holders, r.listWaitingServers(index)))
 	for position, server := range holders {
 		var sources []uint32
-		candidates := slices.Concat(origins, holders)
-		upstream := origins
+		candidates, upstream := slices.Concat(origins, successors), origins
 		if len(r.states[index].signerServers) == 0 {
-			upstream = candidates[:len(origins)+position]
+			upstream = slices.Concat(origins, holders[:position])
 		}
 		if len(upstream) > 0 {
 			candidates = slices.Insert(candidates, 0, r.selectParent(server, upstream))
 		}
-		for _, source := range append(candidates, waiting...) {
+		for _, source := range candidates {
 			if source != server && len(sources) < protocol.MaxUploadSources && !slices.Contains(sources, uint32(source)) {
 				sources = append(sources, uint32(source))
 			}
@@ -167,22 +172,20 @@ func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex
 	}
 }
 
-// selectParent returns the last of upstream that is in the region of server, or else the last of the fastest.
+// selectParent prefers the fastest of upstream, and then those in the region of server.
+// It returns the middle one of several, so that equal servers form a binary tree.
 func (r *router) selectParent(server placement.ServerIndex, upstream []placement.ServerIndex) placement.ServerIndex {
-	parent, region := upstream[0], r.Members.Servers[server].Region
+	region := r.Members.Servers[server].Region
 	computeMerit := func(candidate placement.ServerIndex) int {
-		merit := 2 * min(r.linkMbits[candidate], r.linkMbits[server])
+		merit := 2 * min(r.getSourceMbit(candidate), r.linkMbits[server])
 		if r.Members.Servers[candidate].Region == region {
 			merit++
 		}
 		return merit
 	}
-	for _, candidate := range upstream {
-		if computeMerit(candidate) >= computeMerit(parent) {
-			parent = candidate
-		}
-	}
-	return parent
+	bestMerit := computeMerit(slices.MaxFunc(upstream, func(left, right placement.ServerIndex) int { return computeMerit(left) - computeMerit(right) }))
+	best := slices.DeleteFunc(slices.Clone(upstream), func(candidate placement.ServerIndex) bool { return computeMerit(candidate) < bestMerit })
+	return best[len(best)/2]
 }
 
 func (r *router) addItem(transfers map[placement.ServerIndex]*transfer, server placement.ServerIndex, index int) *transfer {

@@ -3,11 +3,11 @@ package upload
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
@@ -23,7 +23,7 @@ func TestLargeBatchTakesFastLinksFirstAndReturnsToNoRegion(t *testing.T) {
 		server := &regional.Genesis.Members.Servers[index]
 		server.Region, server.LinkMbit = link.region, link.linkMbit
 	}
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		batch := (&linkMesh{archive: regional, getEpoch: func() uint64 { return 0 }}).newBatch(1, 1<<30)
 		batch.Distances = []protocol.Distance{{Region: "eu", RoundTrip: 20 * time.Millisecond}, {Region: "us", RoundTrip: 90 * time.Millisecond}}
 		var mutex sync.Mutex
@@ -45,8 +45,34 @@ func TestLargeBatchTakesFastLinksFirstAndReturnsToNoRegion(t *testing.T) {
 		defer cancel()
 		_ = batch.Run(ctx, acceptReceipts) // No holder answers.
 		slices.Sort(actual)
-		if expected := []string{"1 from 3", "2 from 4", "3 from 4", "4 from publisher"}; !slices.Equal(actual, expected) {
+		if expected := []string{"0 from 2", "1 from 3", "2 from 4", "3 from 4", "4 from publisher", "5 from 3", "6 from 1"}; !slices.Equal(actual, expected) {
 			t.Errorf("transfers=%q, expected %q", actual, expected)
 		}
 	})
+}
+
+func TestJobsAskTheNextFeederAfterTheirParentAndTheFirst(t *testing.T) {
+	const suspectRank = 1
+	mesh := newMeshOf(12, nil)
+	mesh.isVerified = func(rank int) bool { return rank != suspectRank }
+	a := mesh.newBatch(make([]byte, relayedSize)).newCollector().newAssignment()
+	a.assignRanked()
+	a.routeItem(0, a.holders[0])
+	actual := map[int][]int{}
+	for server, relay := range a.relays {
+		for _, source := range relay.sources[0] {
+			actual[mesh.findRank(uint32(server))] = append(actual[mesh.findRank(uint32(server))], mesh.findRank(source))
+		}
+	}
+	expected := map[int][]int{
+		2: {0, 3, 4, 5, 6, 1}, 3: {2, 0, 4, 5, 6, 1}, 4: {2, 0, 3, 5, 6, 1}, 5: {3, 0, 2, 4, 6, 1}, 6: {3, 0, 2, 4, 5, 1}, 1: {4, 0, 2, 3, 5, 6},
+	}
+	if !maps.EqualFunc(actual, expected, slices.Equal) {
+		t.Errorf("sources=%v by rank, expected %v", actual, expected)
+	}
+	survivors := slices.Clone(mesh.ranking[1:7])
+	slices.Reverse(survivors)
+	if actual := mesh.findRank(uint32(a.sortFeeders(0, survivors)[0])); actual != 2 {
+		t.Errorf("the next feeder has rank=%d, expected 2", actual)
+	}
 }

@@ -142,7 +142,8 @@ func (t *transfer) pushItems(ctx context.Context, header protocol.UploadHeader) 
 func (t *transfer) relayItems(ctx context.Context, header protocol.UploadHeader, reportStall func()) (protocol.UploadResult, error) {
 	result, err := t.post(ctx, header)
 	if err == nil && result.ReceivedBytes != nil {
-		if result, err = t.awaitJob(ctx, t.id, reportStall); errors.Is(err, errStarved) || (err != nil && ctx.Err() != nil) {
+		result, err = t.awaitJob(ctx, t.id, reportStall)
+		if isAborted := ctx.Err() != nil && !errors.Is(context.Cause(ctx), errBatchSaved); err != nil && (isAborted || errors.Is(err, errStarved)) {
 			t.cancelJob(ctx, t.id)
 		}
 	}

@@ -1,5 +1,5 @@
 // Package upload sends a batch of objects to their holders and collects storage receipts. It sends each
-// byte to one holder, and tells the others of a quorum where to fetch it.
+// byte to one holder, and tells the others where to fetch it.
 //
 // Invariants: a receipt counts only if its signature verifies and its signer then returns a
 // randomly chosen part of the batch; each object's receipts are from distinct operators; and an
@@ -45,6 +45,9 @@ var ErrTooFewReceipts = errors.New("too few storage receipts")
 
 // ErrRejected is wrapped too if a holder found the upload invalid, as it does for bytes that differ from their hash.
 var ErrRejected = errors.New("upload rejected")
+
+// errBatchSaved ends the publisher's part of the remaining transfers, and none of their jobs.
+var errBatchSaved = errors.New("the batch is saved")
 
 // Item is one object of a batch. Open is called for each holder to which the publisher sends it, concurrently.
 type Item struct {
@@ -168,9 +171,9 @@ func (b Batch) Replicate(ctx context.Context) error {
 	b.Substitution = nil
 	c := b.newCollector()
 	c.pace.ignoresRates = true
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer c.transfers.Wait()
-	defer cancel()
+	defer cancel(errBatchSaved)
 	return c.collectQuorum(ctx, &c.progressingCount)
 }
 
@@ -180,13 +183,13 @@ func (b Batch) Restore(ctx context.Context) error {
 	return b.Run(ctx, func([]changeset.AttachedReceipt) error { return nil })
 }
 
-// Run calls certify as soon as each object has enough receipts, and returns its error. The other ranked holders of a relayed
-// batch fetch it once it is certified. Those of a small one get as much time again as the quorum took, unless they are stalled or silent.
+// Run calls certify as soon as each object has enough receipts, and returns its error. After a success, the jobs of the other
+// holders continue by themselves. Pushes get as much time again as the quorum took, unless they are stalled or silent.
 func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt) error) error {
 	c := b.newCollector()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer c.transfers.Wait()
-	defer cancel()
+	defer cancel(nil)
 	awaitedCount := &c.runningCount
 	if b.FailsOnStall {
 		awaitedCount = &c.progressingCount
@@ -202,10 +205,6 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 			return err
 		}
 	}
-	if c.isRelayed {
-		cancel()
-		return certify(c.selectReceipts())
-	}
 	stragglerTimer := time.NewTimer(max(minStragglerTimeout, time.Since(c.startTime)))
 	defer stragglerTimer.Stop()
 	certified := make(chan error, 1)
@@ -217,15 +216,16 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 		case err := <-certified:
 			if err == nil {
 				c.waitForStragglers(ctx, stragglerTimer.C)
+				cancel(errBatchSaved)
 			}
 			return err
 		}
 	}
 }
 
-// waitForStragglers returns at the timeout, or once each running transfer is stalled or has never had a response.
+// waitForStragglers returns at the timeout, or once each running push is stalled or has never had a response.
 func (c *collector) waitForStragglers(ctx context.Context, timeout <-chan time.Time) {
-	for slices.ContainsFunc(slices.Collect(maps.Keys(c.running)), (*transfer).isActive) {
+	for slices.ContainsFunc(slices.Collect(maps.Keys(c.running)), func(t *transfer) bool { return t.sources == nil && t.isActive() }) {
 		select {
 		case next := <-c.events:
 			c.record(next)

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -188,14 +187,14 @@ func TestOnlyCheckedReceiptsCountAndBackupsAreMinimal(t *testing.T) {
 		"three paused":          {[]behavior{paused, paused, paused}, pushedSize, 7},
 		"all paused":            {slices.Repeat([]behavior{paused}, 7), pushedSize, 11},
 		"five faulty":           {[]behavior{offline, paused, wrongSignature, storesNothing, storesNothing}, pushedSize, 9},
-		"relayed, all honest":   {nil, relayedSize, 4},
-		"relayed, all slow":     {slices.Repeat([]behavior{slow}, 12), relayedSize, 4},
+		"relayed, all honest":   {nil, relayedSize, 7},
+		"relayed, all slow":     {slices.Repeat([]behavior{slow}, 12), relayedSize, 7},
 		"relayed, three paused": {[]behavior{paused, paused, paused}, relayedSize, 7},
 		"relayed, all paused":   {slices.Repeat([]behavior{paused}, 7), relayedSize, 11},
 		"relayed, five faulty":  {[]behavior{offline, paused, wrongSignature, storesNothing, storesNothing}, relayedSize, 9},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			testWithJobs(t, func(t *testing.T) {
 				mesh := &fakeMesh{behaviors: testCase.behaviors}
 				ranks, err := mesh.upload(t.Context(), make([]byte, testCase.size))
 				isFaulty := func(rank int) bool { return mesh.getBehavior(rank) != honest && mesh.getBehavior(rank) != slow }
@@ -218,7 +217,7 @@ func TestReceiptsComeFromEnoughNetworkPrefixes(t *testing.T) {
 	for index := range 10 { // 3 prefixes remain. Ranks 0 to 2 have one each, and all later ranks share one.
 		members.Operators[index].Prefix = members.Operators[0].Prefix
 	}
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		mesh := &fakeMesh{members: members, behaviors: []behavior{slow, slow, slow}}
 		ranks, err := mesh.upload(t.Context(), make([]byte, maxInlineSize+1))
 		prefixes := map[string]bool{}
@@ -232,7 +231,7 @@ func TestReceiptsComeFromEnoughNetworkPrefixes(t *testing.T) {
 }
 
 func TestFailuresNameTheCause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
 		mesh := &fakeMesh{behaviors: slices.Repeat([]behavior{paused, storesNothing, offline}, 3)}
 		if _, err := mesh.upload(t.Context(), make([]byte, maxInlineSize+1)); !errors.Is(err, ErrTooFewReceipts) || !strings.Contains(err.Error(), "has 3 of 4") {
 			t.Errorf("upload with 3 honest operators = %v", err)
@@ -246,6 +245,6 @@ func TestFailuresNameTheCause(t *testing.T) {
 // testBothSizes runs test in virtual time, for a batch that is pushed and for one that is relayed.
 func testBothSizes(t *testing.T, test func(t *testing.T, size int)) {
 	for _, size := range []int{pushedSize, relayedSize} {
-		t.Run(strconv.Itoa(size), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, size) }) })
+		t.Run(strconv.Itoa(size), func(t *testing.T) { testWithJobs(t, func(t *testing.T) { test(t, size) }) })
 	}
 }
