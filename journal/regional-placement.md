@@ -4,7 +4,7 @@
 the 2,000 Mbit/s ones were three quarters idle. With 7 random holders, a fifth of them fast, a region with fraction r of the
 servers has a fast copy with probability 1 - (1 - r/5)^7: 44% for eu, 38% for us, 25% for asia and 9% for oc.
 
-**Decision.** The ranking starts with one fast server of each region (docs/design/placement.md). The figures below are
+**Decision.** The ranking starts with one fast server of each region (docs/design/placement.md). Format 4 adds [secondary copies](secondary-copies.md). The figures below are
 from `go test ./internal/storage/placement -v -bench . -benchtime 1x`, over all 16,384 shards of one generated membership of equal
 operators with 4 servers each. The effect on read latency is not measured here.
 
