@@ -200,6 +200,10 @@ func (a *Attempt) cancelRivals(now time.Time) {
 		if rival.receivedBytes > 0 {
 			rivalFinishAt = now.Add(time.Duration(moveFactor * float64(rival.predictRemainingTime(now))))
 		}
+		// The first bytes of a response say little about its rate, so one that is on schedule is not judged by them.
+		if scheduledAt := rival.respondedAt.Add(max(rival.transferTime, rival.slowStartTime) + rival.load.Wait); rival.hasResponse() && now.Before(scheduledAt) {
+			rivalFinishAt = minTime(rivalFinishAt, scheduledAt)
+		}
 		if !isLater || finishAt.Before(rivalFinishAt) {
 			rival.recordOvertaking(now, a)
 			rival.cancel(now)

@@ -90,3 +90,28 @@ func TestOverdrawnBudgetPaysForLateJobsOnAFastLink(t *testing.T) {
 		}
 	}
 }
+
+func TestHedgeInSlowStartOutlastsASlowerResponse(t *testing.T) {
+	const groupBytes = 16 << 10
+	f, mirrors := newRegionFixture()
+	job, step := f.startJob(newPieceTask(PieceSize), mirrors)
+	slow, receivedBytes := step.Start[0], int64(0)
+	receiveGroup := func() {
+		f.advance(30 * time.Millisecond)
+		receivedBytes += groupBytes
+		slow.RecordBytes(f.now, groupBytes, receivedBytes)
+		step = job.Poll(f.now)
+	}
+	slow.RecordHeader(f.now, Header{})
+	for receiveGroup(); !hasStart(step); receiveGroup() {
+		continue
+	}
+	hedge := step.Start[0]
+	hedge.RecordHeader(f.now, Header{})
+	hedge.RecordBytes(f.now, groupBytes/2, 0)
+	for range 3 {
+		if receiveGroup(); slices.Contains(step.Cancel, hedge) {
+			t.Fatal("the hedge was cancelled in its first round trip, expected it to continue")
+		}
+	}
+}

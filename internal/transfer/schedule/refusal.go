@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// selectiveAttemptCount requests of a job let a server refuse if another would be faster.
-	selectiveAttemptCount = 3
+	selectiveAttemptCount = 6
 	// MaxNewReadWait is the longest wait at a server that a read accepts before it has begun.
 	MaxNewReadWait = time.Second
 	// overloadLifetime is how long a job that found all its servers busy affects new reads.
