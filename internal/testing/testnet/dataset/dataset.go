@@ -68,13 +68,18 @@ func Plan(seed uint64, prefix string, fileCount int, drawSize SizeDistribution) 
 
 // NewReader returns length bytes of the file, starting at offset.
 func (f File) NewReader(offset, length int64) io.Reader {
+	return io.LimitReader(keystreamReader{f.NewKeystream(offset)}, length)
+}
+
+// NewKeystream returns the stream that turns the file's bytes from offset into zeros.
+func (f File) NewKeystream(offset int64) cipher.Stream {
 	key := sha256.Sum256(fmt.Appendf(nil, "%d/%s", f.Seed, f.Path))
 	block, _ := aes.NewCipher(key[:]) // The key size is valid.
 	counter := binary.BigEndian.AppendUint64(make([]byte, 8), uint64(offset/aes.BlockSize))
 	stream := cipher.NewCTR(block, counter)
 	skipped := make([]byte, offset%aes.BlockSize)
 	stream.XORKeyStream(skipped, skipped)
-	return io.LimitReader(keystreamReader{stream}, length)
+	return stream
 }
 
 // Open returns the whole file, as a publisher's source.

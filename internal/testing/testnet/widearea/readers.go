@@ -3,6 +3,7 @@ package widearea
 import (
 	"bytes"
 	"context"
+	"crypto/cipher"
 	"errors"
 	"fmt"
 	"io"
@@ -72,10 +73,10 @@ func (g *readers) performRead(ctx context.Context, index int, read request) (mir
 	if read.kind == kindOneShot || read.kind == kindPlain {
 		readerIndex = g.warmCount + index%newReaderCount
 	}
-	checker := &answerChecker{expected: read.file.NewReader(read.firstByte, read.length)}
+	checker := &answerChecker{keystream: read.file.NewKeystream(read.firstByte)}
 	switch {
 	case g.IsPeer:
-		checker.expected = zeroReader{}
+		checker.keystream = nil
 		url := fmt.Sprintf("%s/%s/%s", g.formatPeerURL(g.findRedirectorHost()), testnet.RegionNames[g.group.region], read.file.Path)
 		mirrorURL, err = g.fetchPlain(ctx, g.httpClients[readerIndex], url, read.formatRange(), checker)
 	case read.kind == kindPlain:
@@ -153,19 +154,25 @@ func (g *readers) fetchPlain(ctx context.Context, httpClient *http.Client, url, 
 	return response.Request.URL.String(), err
 }
 
-// answerChecker compares what is written to it with expected.
+// answerChecker compares what is written to it with keystream, or with zeros, the contents of the peer's files, if that is nil.
 type answerChecker struct {
-	expected  io.Reader
+	keystream cipher.Stream
 	byteCount int64
 	isWrong   bool
 }
 
+// zeroBlock fits the first-level cache together with the block that is compared with it.
+var zeroBlock [8 << 10]byte
+
 func (c *answerChecker) Write(data []byte) (int, error) {
 	buffer := bufferPool.Get().(*[bufferBytes]byte)
 	defer bufferPool.Put(buffer)
-	for chunk := range slices.Chunk(data, bufferBytes) {
-		count, _ := io.ReadFull(c.expected, buffer[:len(chunk)]) // A short count fails the comparison.
-		c.isWrong = c.isWrong || !bytes.Equal(chunk, buffer[:count])
+	for block := range slices.Chunk(data, len(zeroBlock)) {
+		if c.keystream != nil {
+			c.keystream.XORKeyStream(buffer[:], block)
+			block = buffer[:len(block)]
+		}
+		c.isWrong = c.isWrong || !bytes.Equal(block, zeroBlock[:len(block)])
 	}
 	c.byteCount += int64(len(data))
 	return len(data), nil
@@ -175,7 +182,7 @@ func (c *answerChecker) Write(data []byte) (int, error) {
 func (c *answerChecker) checkOutcome(read request, readErr error) error {
 	isNotFound := errors.Is(readErr, client.ErrNotFound)
 	switch {
-	case c.isWrong:
+	case c.isWrong || c.byteCount > read.length:
 		return fmt.Errorf("%w: the bytes differ from the file's", errWrongAnswer)
 	case readErr != nil && !isNotFound:
 		return fmt.Errorf("after %d bytes: %w", c.byteCount, readErr)
@@ -183,12 +190,4 @@ func (c *answerChecker) checkOutcome(read request, readErr error) error {
 		return fmt.Errorf("%w: isNotFound=%t byteCount=%d, expected %t and %d", errWrongAnswer, isNotFound, c.byteCount, read.isMiss, read.length)
 	}
 	return nil
-}
-
-// zeroReader yields the contents of the peer's sparse files.
-type zeroReader struct{}
-
-func (zeroReader) Read(buffer []byte) (int, error) {
-	clear(buffer)
-	return len(buffer), nil
 }

@@ -38,7 +38,7 @@ func TestEveryWrongAnswerIsDetected(t *testing.T) {
 		{"miss", request{isMiss: true}, nil, client.ErrNotFound, nil},
 		{"absent file found", request{isMiss: true}, nil, nil, errWrongAnswer},
 	} {
-		checker := answerChecker{expected: test.read.file.NewReader(test.read.firstByte, test.read.length)}
+		checker := answerChecker{keystream: test.read.file.NewKeystream(test.read.firstByte)}
 		_, _ = checker.Write(test.data)
 		if actual := checker.checkOutcome(test.read, test.readErr); !errors.Is(actual, test.expected) {
 			t.Errorf("%s: err=%v, expected %v", test.name, actual, test.expected)
