@@ -39,17 +39,18 @@ type Client struct {
 	HTTPClient *http.Client
 	Downloader *download.Downloader
 	// Site is nil without a site cache.
-	Site      *sitecache.Client
-	Servers   *serverList
-	Epochs    *epochTracker
-	Pages     *pageCache
-	Holders   atomic.Pointer[holderMap]
-	Members   atomic.Pointer[membership.Membership]
-	refresher refresher
-	Freshness freshnessKeeper
-	SkipsWait bool
-	Locator   locator
-	discovery discovery
+	Site        *sitecache.Client
+	Servers     *serverList
+	Epochs      *epochTracker
+	Pages       *pageCache
+	Holders     atomic.Pointer[holderMap]
+	Members     atomic.Pointer[membership.Membership]
+	refresher   refresher
+	Freshness   freshnessKeeper
+	SkipsWait   bool
+	Locator     locator
+	discovery   discovery
+	connections cacheConnections
 	// Lookups holds the queries that reads share, by the hash of the page or the file that they lack, or CertificateKey.
 	Lookups flightGroup
 	// DigestLookupSlots has maxDigestLookupCount slots.

@@ -37,6 +37,8 @@ type holderMap struct {
 	listedAt []time.Time
 	mirrors  []download.Mirror
 	index    *protocol.HolderIndex
+	// caches is the result of [schedule.SelectCaches] for mirrors.
+	caches map[string][]download.Mirror
 	// reportedCount leading servers are from the newest map.
 	reportedCount int
 }
@@ -64,6 +66,7 @@ func newHolderMap(reported []protocol.MirrorShards, shardCount int, previous *ho
 			}
 		}
 	}
+	holders.caches = schedule.SelectCaches(holders.mirrors)
 	holders.index, err = protocol.NewHolderIndex(holders.reports, shardCount)
 	return holders, err
 }
@@ -192,7 +195,7 @@ func (c *Client) RefreshHolderMap(ctx context.Context) {
 		c.refresher.endFirstAttempt()
 	}
 	if holders := c.Holders.Load(); holders != nil {
-		c.Servers.setLearned(c.discovery.appendDiscovered(holders.mirrors), schedule.SelectCaches(holders.mirrors))
+		c.Servers.setLearned(c.discovery.appendDiscovered(holders.mirrors), holders.caches)
 	}
 }
 
@@ -204,12 +207,11 @@ func (c *Client) storeHolderMap(answer protocol.Answer) {
 		return
 	}
 	c.Holders.Store(holders)
-	caches := schedule.SelectCaches(holders.mirrors)
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-		scheduler.SetCaches(caches)
+		scheduler.SetCaches(holders.caches)
 		for _, mirror := range holders.mirrors[:holders.reportedCount] {
 			scheduler.ReplaceMirror(mirror)
 		}
 	})
-	c.Downloader.MeasureDistances(caches)
+	c.Downloader.MeasureDistances(holders.caches)
 }

@@ -1,8 +1,11 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"os"
+	"strconv"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -13,7 +16,7 @@ import (
 
 // maxRelayFetchBytes bounds the unpopular files that a relay fetches, since their bytes are then sent twice.
 // See journal/relayed-lookups.md.
-const maxRelayFetchBytes = 256 << 10
+var maxRelayFetchBytes = func() int64 { n, _ := strconv.Atoi(os.Getenv("RELAY_KIB")); return int64(cmp.Or(n, 256)) << 10 }()
 
 // RelayPlan makes the lookup of a read ask for the file's bytes too.
 type RelayPlan struct {
@@ -27,9 +30,15 @@ type RelayPlan struct {
 func (c *Client) PlanRelay(lifetime context.Context, reference string) *RelayPlan {
 	plan := &RelayPlan{lifetime: lifetime}
 	key := sha256.Sum256([]byte(reference))
+	var region string
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-		plan.cache = scheduler.FindRelay(time.Now(), key)
+		plan.cache, region = scheduler.FindRelay(time.Now(), key), scheduler.Region()
 	})
+	if holders := c.Holders.Load(); holders != nil && plan.cache != nil {
+		for _, cache := range c.connections.selectNext(holders.caches[region]) {
+			c.StartBackground(func(ctx context.Context) { openConnection(ctx, c.Downloader, cache) })
+		}
+	}
 	return plan
 }
 
