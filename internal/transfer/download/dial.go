@@ -105,8 +105,7 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 	if err != nil {
 		return nil, err
 	}
-	socket, experiment := wrapExperiment(socket)
-	c := &connection{experiment: experiment, socket: socket, stream: socket, endpoint: target, stallTimeout: p.stallTimeout, segmentBytes: segmentBytes}
+	c := &connection{socket: socket, stream: socket, endpoint: target, stallTimeout: p.stallTimeout, segmentBytes: segmentBytes}
 	openConnectionCount.Add(1)
 	stopWatching := context.AfterFunc(ctx, c.close)
 	err = p.secure(c, firstHop)

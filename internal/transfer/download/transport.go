@@ -101,7 +101,6 @@ func (p *connectionPool) exchange(ctx context.Context, c *connection, query outg
 
 // connection is an HTTP/1.1 connection with at most one request in progress.
 type connection struct {
-	experiment *experimentSocket
 	stream   net.Conn
 	socket   net.Conn
 	endpoint *endpoint
@@ -174,9 +173,6 @@ func (c *connection) exchange(reader *responseReader, query outgoingRequest, con
 	// The factor leaves room for a proxy's chunk headers.
 	c.readLimit = 2*query.maxBodyLength() + maxDrainedBytes
 	c.maxResponseBytes = max(c.maxResponseBytes, header.contentLength)
-	if c.experiment != nil && header.answerLength == 0 {
-		c.experiment.remainingBytes = int(header.contentLength) - reader.Buffered()
-	}
 	err = consume(header, body)
 	if header.isLast || header.status == http.StatusRequestTimeout || header.status < http.StatusOK || err != nil && header.status < http.StatusMultipleChoices {
 		return false, err
