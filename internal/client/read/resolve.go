@@ -94,7 +94,7 @@ func sendLookup(ctx context.Context, c *session.Client, request lookup) (*sessio
 	}
 	pending.Plan.Waits = request.isRead
 	if request.relayLifetime != nil {
-		pending.Plan.Relay = c.PlanRelay(request.relayLifetime, request.target.String())
+		c.PlanRelay(request.relayLifetime, &pending.Plan, request.target.String(), request.target.path)
 	}
 	return c.AskPending(ctx, pending)
 }

@@ -38,8 +38,10 @@ type AskPlan struct {
 	isSample bool
 	// Waits makes the request wait for servers that are starting or down, as the bytes of a read do.
 	Waits bool
-	// Relay is set for the lookup of a read that can use the whole file.
-	Relay *RelayPlan
+	// relayLifetime is set for the lookup of a read that can use the whole file.
+	relayLifetime context.Context
+	// preferred, if set, is asked first, unless the user has named a server.
+	preferred *download.Mirror
 }
 
 // needsSeeds reports whether the request compares or merges unsigned answers. Those count only if they are

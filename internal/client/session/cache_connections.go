@@ -3,16 +3,15 @@ package session
 import (
 	"context"
 	"math/rand/v2"
-	"os"
-	"strconv"
 	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 // connectionsPerLookup keeps the connections of a reader in proportion to its scattered reads.
-var connectionsPerLookup, _ = strconv.Atoi(os.Getenv("PRECONNECT"))
+const connectionsPerLookup = 4
 
 // cacheConnections selects the caches that a reader contacts before it needs them. Its lookups go to all caches of its region,
 // and each first one would otherwise wait for a handshake, or for the timeout of a server that is down.
@@ -40,11 +39,12 @@ func (c *cacheConnections) selectNext(caches []download.Mirror) (selected []down
 	return selected
 }
 
-// openConnection leaves an idle connection to mirror. It sends a request, so that the scheduler learns whether mirror responds.
+// openConnection leaves an idle connection to mirror. It sends an empty query, so that the scheduler learns whether mirror responds.
 func openConnection(ctx context.Context, downloader *download.Downloader, mirror download.Mirror) {
-	const maxReportBytes = 16 << 10
+	const maxEmptyAnswerBytes = 1 << 10
+	route := formatQueryRoute(signing.Encode(protocol.Query{Pinned: true}))
 	send := func(ctx context.Context, call *download.Call) ([]byte, error) {
-		return call.Get(ctx, protocol.EpochRoute, maxReportBytes)
+		return call.Get(ctx, route, maxEmptyAnswerBytes)
 	}
 	_ = download.Ask(ctx, downloader, download.Lookup{Mirrors: []download.Mirror{mirror}}, send, func([]byte) int { return 0 }) // The scheduler has the failure.
 }

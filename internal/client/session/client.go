@@ -50,6 +50,7 @@ type Client struct {
 	SkipsWait   bool
 	Locator     locator
 	discovery   discovery
+	hints       shardHints
 	connections cacheConnections
 	// Lookups holds the queries that reads share, by the hash of the page or the file that they lack, or CertificateKey.
 	Lookups flightGroup

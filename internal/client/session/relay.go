@@ -1,11 +1,8 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
-	"os"
-	"strconv"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -16,30 +13,28 @@ import (
 
 // maxRelayFetchBytes bounds the unpopular files that a relay fetches, since their bytes are then sent twice.
 // See journal/relayed-lookups.md.
-var maxRelayFetchBytes = func() int64 { n, _ := strconv.Atoi(os.Getenv("RELAY_KIB")); return int64(cmp.Or(n, 256)) << 10 }()
+const maxRelayFetchBytes = 256 << 10
 
-// RelayPlan makes the lookup of a read ask for the file's bytes too.
-type RelayPlan struct {
-	// lifetime ends with the read, which closes the responses that it has not used.
-	lifetime context.Context
-	// cache, if set, is asked first. All readers of a region choose the same one for a path.
-	cache *download.Mirror
-}
-
-// PlanRelay returns the plan of a read of the whole live file of reference. lifetime must end with the read.
-func (c *Client) PlanRelay(lifetime context.Context, reference string) *RelayPlan {
-	plan := &RelayPlan{lifetime: lifetime}
-	key := sha256.Sum256([]byte(reference))
-	var region string
-	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-		plan.cache, region = scheduler.FindRelay(time.Now(), key), scheduler.Region()
-	})
-	if holders := c.Holders.Load(); holders != nil && plan.cache != nil {
-		for _, cache := range c.connections.selectNext(holders.caches[region]) {
-			c.StartBackground(func(ctx context.Context) { openConnection(ctx, c.Downloader, cache) })
-		}
+// PlanRelay makes plan, the lookup of a read of the whole live file of reference, ask for the bytes too. path is
+// empty if reference is a hash. lifetime must end with the read, which closes the responses that it has not used.
+func (c *Client) PlanRelay(lifetime context.Context, plan *AskPlan, reference, path string) {
+	plan.relayLifetime = lifetime
+	holders := c.Holders.Load()
+	if holders == nil || c.Servers.preferredURL != "" {
+		return
 	}
-	return plan
+	var likelyHolders []download.Mirror
+	if path != "" {
+		likelyHolders = findLikelyHolders(c, path)
+	}
+	var region string
+	key := sha256.Sum256([]byte(reference)) // All readers of a region choose the same cache for it.
+	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
+		plan.preferred, region = scheduler.FindRelay(time.Now(), key, likelyHolders), scheduler.Region()
+	})
+	for _, cache := range c.connections.selectNext(holders.caches[region]) {
+		c.StartBackground(func(ctx context.Context) { openConnection(ctx, c.Downloader, cache) })
+	}
 }
 
 // mayRelay reports whether mirror may be asked for bytes. The archive file does not say whether a

@@ -133,9 +133,9 @@ func (l *serverList) planLookup(plan AskPlan) download.Lookup {
 			lookup.Mirrors = l.Seeds
 		}
 	}
-	lookup.MayRelay = plan.Relay != nil
-	if lookup.MayRelay && plan.Relay.cache != nil && l.preferredURL == "" {
-		lookup.Mirrors, lookup.PreferredURL = append([]download.Mirror{*plan.Relay.cache}, lookup.Mirrors...), plan.Relay.cache.URL
+	lookup.MayRelay = plan.relayLifetime != nil
+	if plan.preferred != nil && l.preferredURL == "" {
+		lookup.Mirrors, lookup.PreferredURL = append([]download.Mirror{*plan.preferred}, lookup.Mirrors...), plan.preferred.URL
 	}
 	if plan.IsRandom {
 		lookup.Mirrors, lookup.PreferredURL = []download.Mirror{l.Seeds[rand.IntN(len(l.Seeds))]}, ""

@@ -157,11 +157,15 @@ func (p *Page) Children() []Reference {
 	}
 	children := make([]Reference, p.count())
 	for index := range children {
-		_, _, value := p.split(index)
-		hash, summary := value.readReferenceValue()
-		children[index] = Reference{hash, p.level - 1, p.key(index), summary}
+		children[index] = readChild(p, index)
 	}
 	return children
+}
+
+func readChild(parent *Page, index int) Reference {
+	_, _, value := parent.split(index)
+	hash, summary := value.readReferenceValue()
+	return Reference{hash, parent.level - 1, parent.key(index), summary}
 }
 
 func (p *Page) count() int { return len(p.offsets) - 1 }

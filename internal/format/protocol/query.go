@@ -91,6 +91,8 @@ type Query struct {
 	// MissingPage is the first page that the client lacks in the lookup of the only path. A server that is
 	// behind Epoch starts its walk there, since recent epochs have seldom changed that subtree.
 	MissingPage signing.Hash `cbor:"27,keyasint,omitzero"`
+	// HintPath asks for [Answer.ShardHints] of the subtree that has this path in the server's own epoch.
+	HintPath string `cbor:"28,keyasint,omitempty"`
 }
 
 // Digest names a file by its BLAKE3 hash, or by its SHA-256 hash if IsSHA256 is set.
@@ -166,6 +168,8 @@ type Answer struct {
 	// Freshness is an encoded [freshness.Certificate]. It is absent if the server has none.
 	Freshness []byte           `cbor:"21,keyasint,omitempty"`
 	Waits     *freshness.Waits `cbor:"22,keyasint,omitempty"`
+	// ShardHints is a shardhint.Table. It is absent if the server has built too many recently.
+	ShardHints []byte `cbor:"23,keyasint,omitempty"`
 }
 
 // Location names the lookup that proves a digest. AsOf is zero for a live file.
@@ -218,6 +222,9 @@ func (q Query) validate() error {
 		if err := manifest.ValidatePath(path); err != nil {
 			return err
 		}
+	}
+	if q.HintPath != "" {
+		return manifest.ValidatePath(q.HintPath)
 	}
 	return nil
 }

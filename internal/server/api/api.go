@@ -98,6 +98,7 @@ type Handler struct {
 	demand        schedule.Demand
 	caches        atomic.Pointer[regionCaches]
 	shardPaths    atomic.Pointer[shardPaths]
+	hints         *hintTables
 	config        Config
 	mux           *http.ServeMux
 	largeRequests *semaphore.Weighted
@@ -110,7 +111,7 @@ func New(config Config) *Handler {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	config.MaxChainBytes = cmp.Or(config.MaxChainBytes, certificate.MaxChainPartBytes)
-	h := &Handler{config: config, mux: http.NewServeMux(), largeRequests: semaphore.NewWeighted(maxLargeRequestCount)}
+	h := &Handler{config: config, hints: newHintTables(), mux: http.NewServeMux(), largeRequests: semaphore.NewWeighted(maxLargeRequestCount)}
 	h.requests = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "mirrormesh_api_requests_total", Help: "Metadata requests, by route and HTTP status.",
 	}, []string{"route", "status"})

@@ -88,6 +88,11 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	if query.WithMembership {
 		answer.Membership = state.Members
 	}
+	if query.HintPath != "" {
+		if answer.ShardHints, err = h.hints.findTable(state.Tree, query.HintPath); err != nil {
+			return nil, err
+		}
+	}
 	h.addMirrors(answer, query, trace)
 	_, isRelayRequested := protocol.ParseRelayParameters(request.URL.RawQuery)
 	nonce, hasNonce := protocol.ParseNonceParameters(request.URL.RawQuery)

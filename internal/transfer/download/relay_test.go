@@ -98,7 +98,7 @@ func TestFaultyRelayIsReplacedAndThenAvoided(t *testing.T) {
 			downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 				scheduler.SetCaches(map[string][]Mirror{"": {relay.Mirror, holder.Mirror}})
 				for key := range byte(32) {
-					if actual := scheduler.FindRelay(time.Now(), content.ID{31: key}); actual == nil || actual.URL != holder.URL {
+					if actual := scheduler.FindRelay(time.Now(), content.ID{31: key}, nil); actual == nil || actual.URL != holder.URL {
 						t.Fatalf("FindRelay(key=%d) = %v, expected the honest server", key, actual)
 					}
 				}

@@ -6,13 +6,37 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// FindRelay returns the usable cache of the reader's region that ranks first for key, or nil.
-func (s *Scheduler) FindRelay(now time.Time, key content.ID) *Mirror {
-	for cache := range RankCaches(s.spreads.caches[s.Region()], key, 0) {
-		source := s.findServer(cache)
-		if !s.isBlocked(cache) && source.isHealthy(now) {
-			return cache
+// assumedRelayBytes stands for the size of a file, which only its lookup reveals.
+const assumedRelayBytes = PieceSize / 2
+
+// FindRelay returns the server of the reader's region that is predicted to send a small file first, or nil. That is
+// one of likelyHolders, or the usable cache that ranks first for key. A distant server would delay a large file's lookup.
+func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mirror) (best *Mirror) {
+	isUsable := func(mirror *Mirror) bool {
+		return mirror.Verified && !s.isBlocked(mirror) && s.findServer(mirror).isHealthy(now)
+	}
+	bestTime, region := never, s.Region()
+	for cache := range RankCaches(s.spreads.caches[region], key, 0) {
+		if source := s.findServer(cache); isUsable(cache) {
+			// It may fetch the file first, and it relays no large one that it lacks.
+			best, bestTime = cache, 2*predictRelayTime(now, s, source)
+			break
 		}
 	}
-	return nil
+	for index := range likelyHolders {
+		if holder := &likelyHolders[index]; holder.Region == region && isUsable(holder) {
+			if relayTime := predictRelayTime(now, s, s.findServer(holder)); relayTime < bestTime {
+				best, bestTime = holder, relayTime
+			}
+		}
+	}
+	return best
+}
+
+func predictRelayTime(now time.Time, s *Scheduler, source *server) time.Duration {
+	total := source.predictRoundTrip() + max(source.predictTransferTime(now, assumedRelayBytes), source.predictSlowStart(assumedRelayBytes, s.predictWindow(source)))
+	if len(source.idle) == 0 {
+		total += source.predictSetupTime()
+	}
+	return time.Duration(float64(total) * (1 + tieBreakShare*s.config.Random.Float64()))
 }

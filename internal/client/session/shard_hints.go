@@ -1,0 +1,106 @@
+package session
+
+import (
+	"context"
+	"crypto/sha256"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/shardhint"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+const (
+	// maxHintBytes covers 6 million files. No table is evicted, so a reader receives no more in one hintLifetime.
+	maxHintBytes = 16 << 20
+	// hintOverheadBytes estimates the memory of a table beside its slots and its path.
+	hintOverheadBytes = 128
+	hintLifetime      = 10 * time.Minute
+	// hintRetryDelay follows a request that has brought no table.
+	hintRetryDelay = 5 * time.Second
+	// hintSourceCount caches of a region build each table, and share its readers.
+	hintSourceCount = 2
+	// hintBuildDuration postpones the request to a second server, which would build the table too.
+	hintBuildDuration = 2 * time.Second
+)
+
+// shardHints holds the [shardhint.Table] of each subtree in which the client has looked up a file.
+// It fetches one at a time, and no read waits for that. See journal/shard-hints.md.
+type shardHints struct {
+	mutex sync.Mutex
+	// tables is indexed by the first path of a subtree.
+	tables     map[string]hintTable
+	isFetching bool
+}
+
+type hintTable struct {
+	shardhint.Table
+	expiresAt time.Time
+}
+
+// findLikelyHolders returns the holders of the file at path if c has a hint, which may be wrong. Otherwise it asks for one.
+func findLikelyHolders(c *Client, path string) []download.Mirror {
+	subtree, err := manifest.FindSubtree(manifest.Tree{Root: c.Epochs.Newest.Load().Header.ManifestRoot, Source: c.Pages}, path, shardhint.SubtreeLevel)
+	if err != nil || subtree.Level == 0 {
+		return nil
+	}
+	firstPath := subtree.FirstKey.Path
+	table, needsFetch := c.hints.findTable(firstPath)
+	if needsFetch {
+		c.StartBackground(func(ctx context.Context) { c.hints.finishFetch(firstPath, fetchHintTable(ctx, c, firstPath)) })
+	}
+	if id, ok := table.FindID(path); ok {
+		return c.FindCachedMirrors(id)
+	}
+	return nil
+}
+
+// findTable returns the table of a subtree, or nil. With needsFetch the caller has to call finishFetch.
+func (h *shardHints) findTable(firstPath string) (_ shardhint.Table, needsFetch bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now, known := time.Now(), h.tables[firstPath]
+	if h.isFetching || now.Before(known.expiresAt) {
+		return known.Table, false
+	}
+	maps.DeleteFunc(h.tables, func(_ string, table hintTable) bool { return !now.Before(table.expiresAt) })
+	byteCount := 0
+	for path, table := range h.tables {
+		byteCount += len(path) + len(table.Table) + hintOverheadBytes
+	}
+	h.isFetching = byteCount < maxHintBytes
+	return known.Table, h.isFetching
+}
+
+func (h *shardHints) finishFetch(firstPath string, table shardhint.Table) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	lifetime := hintLifetime
+	if len(table) == 0 {
+		lifetime = hintRetryDelay
+	}
+	if h.tables == nil {
+		h.tables = map[string]hintTable{}
+	}
+	h.tables[firstPath], h.isFetching = hintTable{table, time.Now().Add(lifetime)}, false
+}
+
+// fetchHintTable returns nil after a failure.
+func fetchHintTable(ctx context.Context, c *Client, firstPath string) shardhint.Table {
+	// A server answers a pinned query of epoch 0 however far behind it is.
+	pending := &PendingQuery{query: protocol.Query{Pinned: true, HintPath: firstPath}, Plan: AskPlan{ExpectedDuration: hintBuildDuration}}
+	key := sha256.Sum256(append([]byte(firstPath), byte(rand.IntN(hintSourceCount))))
+	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
+		pending.Plan.preferred = scheduler.FindRelay(time.Now(), key, nil)
+	})
+	result, err := c.AskPending(ctx, pending)
+	if err != nil || len(result.Answer.ShardHints) > shardhint.MaxTableBytes {
+		return nil
+	}
+	return result.Answer.ShardHints
+}
