@@ -81,6 +81,9 @@ func (r *Reader) File() *os.File {
 	return backend.GetOSFile(r.file.File)
 }
 
+// GetDiskPath returns the directory of the disk that r reads.
+func GetDiskPath(r *Reader) string { return r.file.disk.directory }
+
 // Tree returns the object's outboard tree. The first read opens its file or, for a small object,
 // computes it; that read fails with [content.ErrMismatch] if the object's bytes are damaged.
 func (r *Reader) Tree() io.ReaderAt { return (*treeReader)(r) }

@@ -24,7 +24,7 @@ func (d *mirrorDisk) predictWait(key cacheKey) time.Duration {
 	if readyAt, isRead := d.readyAt[key]; isRead && readyAt <= d.world.now {
 		return 0
 	}
-	return d.queue.PredictWait(d.world.getTime())
+	return d.queue.PredictWait(d.world.getTime(), pacing.DiskPiece{Object: key.id, Index: key.pieceIndex})
 }
 
 // readPiece calls onReady when the piece is in the page cache.
@@ -36,10 +36,10 @@ func (d *mirrorDisk) readPiece(key cacheKey, onReady func()) {
 	}
 	d.addOperations(cacheKey{key.id, -1}, fileOperationCount)
 	d.addOperations(key, 1)
-	startedAt := w.getTime()
-	d.queue.StartRead(startedAt)
+	startedAt, piece := w.getTime(), pacing.DiskPiece{Object: key.id, Index: key.pieceIndex}
+	d.queue.StartRead(startedAt, piece)
 	w.runAfter(max(d.readyAt[key]-w.now, 0), func() {
-		d.queue.FinishRead(w.getTime(), startedAt)
+		d.queue.FinishRead(w.getTime(), startedAt, piece)
 		onReady()
 	})
 }

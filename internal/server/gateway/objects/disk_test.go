@@ -12,7 +12,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -72,17 +71,16 @@ func startStalledServer(t *testing.T) (server *gatewaytest.Server, stalledTarget
 	return server, target, string(query.AppendTarget(nil))
 }
 
-func TestKnownIssueOneStalledReadRefusesOtherUncachedFiles(t *testing.T) {
+func TestOneStalledReadRefusesNoOtherFile(t *testing.T) {
 	server, _, target := startStalledServer(t)
 	response, err := http.Get(server.URL + target + "&wait=20")
 	if err != nil {
 		t.Fatal(err)
 	}
 	_ = response.Body.Close()
-	if status := response.StatusCode; status != http.StatusOK && status != http.StatusServiceUnavailable {
-		t.Fatalf("status=%d, expected 200 or 503", status)
+	if response.StatusCode != http.StatusOK {
+		t.Errorf("status=%d, expected 200", response.StatusCode)
 	}
-	knownissue.ExpectFailure(t, response.StatusCode == http.StatusOK, "status=%d", response.StatusCode)
 }
 
 func TestBusyDiskIsReportedAtOnceAndRefusesReadersWithAnAlternative(t *testing.T) {
