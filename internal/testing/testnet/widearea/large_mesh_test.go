@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -27,6 +28,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -76,7 +79,7 @@ func newLargeMesh(b *testing.B) *largeMesh {
 	m.source = ledgertest.OpenDirectory(b, keys, filepath.Join(runDirectory, ledgerDirectory), ledger.Options{})
 	m.source.Advance()
 	// The subject has the usual number of targets.
-	targets := listAuditTargets(archive.Genesis, time.Now())
+	targets := listAuditTargets(archive.Genesis, time.Now(), isAlwaysOnline)
 	for state.Servers[m.subjectIndex].Voter || len(targets[m.subjectIndex]) != archive.Genesis.Policy.AuditorCount {
 		m.subjectIndex++
 	}
@@ -89,7 +92,7 @@ func (m *largeMesh) getSubject() testnet.Server { return m.network.State().Serve
 func (m *largeMesh) listAuditPeers(end time.Time) []int {
 	indexes := []int{m.subjectIndex}
 	for _, at := range []time.Time{time.Now(), end} {
-		targets := listAuditTargets(m.source.Archive.Genesis, at)
+		targets := listAuditTargets(m.source.Archive.Genesis, at, isAlwaysOnline)
 		indexes = append(indexes, targets[m.subjectIndex]...)
 		for auditor := range targets {
 			if slices.Contains(targets[auditor], m.subjectIndex) {
@@ -173,12 +176,12 @@ func (m *largeMesh) readFile(ctx context.Context, file dataset.File) error {
 	return err
 }
 
-// BenchmarkServerInLargeMesh prints the costs of one server, idle and then under the reference network's reads and saves. Run it with -benchtime 1x.
-// Its auditors and its targets are real processes too.
+// BenchmarkServerInLargeMesh prints the costs of one server, idle, under the reference network's reads and saves, and while
+// a tenth of the others go offline. Run it with -benchtime 1x. Its auditors and its targets are real processes too.
 func BenchmarkServerInLargeMesh(b *testing.B) {
-	const settleTime, readInterval = 2 * time.Minute, time.Second / 33
+	const settleTime, offlineDelay, readInterval = 2 * time.Minute, 40 * time.Second, time.Second / 33
 	m := newLargeMesh(b)
-	state, indexes, shards := m.network.State(), m.listAuditPeers(time.Now().Add(settleTime+2**largePhase+time.Minute)), listAssignedShards(m.source.Archive.Genesis)
+	state, indexes, shards := m.network.State(), m.listAuditPeers(time.Now().Add(settleTime+offlineDelay+3**largePhase+time.Minute)), listAssignedShards(m.source.Archive.Genesis)
 	var servers []testnet.Server
 	var realShards []uint32
 	for _, index := range indexes {
@@ -222,10 +225,54 @@ func BenchmarkServerInLargeMesh(b *testing.B) {
 	})
 	slices.Sort(latencies)
 	fmt.Printf("readCount=%d p50=%v p99=%v\n", len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100])
+	m.measureServerLists()
+	synthetic.isTenthOffline.Store(true)
+	ctx, cancel = context.WithTimeout(b.Context(), offlineDelay)
+	defer cancel()
+	certifyEmptyEpochs(ctx)
+	m.measureSubject("outage", certifyEmptyEpochs)
+}
+
+// measureServerLists prints the size and the subject's CPU time of each answer that lists every server.
+func (m *largeMesh) measureServerLists() {
+	const requestCount = 20
+	subject, header := m.getSubject(), m.source.Current().Header
+	encodeQuery := func(query protocol.Query) []byte {
+		query.Epoch, query.Root = header.Epoch, header.ManifestRoot
+		return signing.Encode(query)
+	}
+	for _, request := range []struct {
+		name, method, route string
+		body                []byte
+	}{
+		{"holder map", http.MethodPost, protocol.QueryRoute, encodeQuery(protocol.Query{WithHolderMap: true})},
+		{"directory", http.MethodPost, protocol.QueryRoute, encodeQuery(protocol.Query{WithDirectory: true})},
+		{"attestations", http.MethodGet, protocol.AttestationsRoute, nil},
+		{"servers", http.MethodGet, protocol.ServersRoute, nil},
+		{"status", http.MethodGet, protocol.StatusRoute, nil},
+	} {
+		before, err := testnet.ReadUsage(subject.PID)
+		requireNoError(m.b, err)
+		var byteCount int64
+		var statusCode int
+		for range requestCount {
+			sent, err := http.NewRequestWithContext(m.b.Context(), request.method, subject.PublicURL+request.route, bytes.NewReader(request.body))
+			requireNoError(m.b, err)
+			response, err := http.DefaultTransport.RoundTrip(sent)
+			requireNoError(m.b, err)
+			statusCode = response.StatusCode
+			byteCount, err = io.Copy(io.Discard, response.Body)
+			requireNoError(m.b, errors.Join(err, response.Body.Close()))
+		}
+		after, err := testnet.ReadUsage(subject.PID)
+		requireNoError(m.b, err)
+		fmt.Printf("%s: status=%d size=%dkB cpu=%v\n", request.name, statusCode, byteCount/1000, (after.CPUTime-before.CPUTime)/requestCount)
+	}
 }
 
 // BenchmarkJoinLargeMesh prints the costs of a server with an empty disk, until it is ready. Run it with -benchtime 1x.
 func BenchmarkJoinLargeMesh(b *testing.B) {
+	dataDirectory := b.TempDir()
 	m := newLargeMesh(b)
 	startSyntheticServers(b, m.network.State(), m.source, []int{m.subjectIndex})
 	ctx, cancel := context.WithCancel(b.Context())
@@ -233,13 +280,16 @@ func BenchmarkJoinLargeMesh(b *testing.B) {
 	defer saves.Wait()
 	defer cancel()
 	saves.Go(func() { m.certifyEpochs(ctx, time.Second, 2, nil) })
+	// The server does not share a disk with its source if -directory is on another one than TMPDIR.
+	requireNoError(b, errors.Join(os.Remove(m.getSubject().DataDirectory), os.Symlink(dataDirectory, m.getSubject().DataDirectory)))
 	startedAt := time.Now()
 	requireNoError(b, m.network.Start(m.getSubject().Name))
 	subject := m.getSubject()
 	fmt.Printf("join starts: pid=%d admin=%s log=%s\n", subject.PID, subject.AdminURL, subject.LogFile)
 	requireNoError(b, testnet.WaitUntilReady(b.Context(), []testnet.Server{subject}))
 	usage, err := testnet.ReadUsage(subject.PID)
-	requireNoError(b, err)
-	fmt.Printf("join: wall=%.1fs cpu=%.1fs read=%dMB written=%dMB %s\n%s", time.Since(startedAt).Seconds(), usage.CPUTime.Seconds(),
-		usage.ReadBytes/1e6, usage.WrittenBytes/1e6, m.describePeakMemory(), subject.ReadLogTail())
+	received, metricsErr := testnet.SumMetrics(b.Context(), []testnet.Server{subject}, "mirrormesh_peer_received_bytes_total")
+	requireNoError(b, errors.Join(err, metricsErr))
+	fmt.Printf("join: wall=%.1fs cpu=%.1fs received=%.0fMB read=%dMB written=%dMB %s\n%s", time.Since(startedAt).Seconds(), usage.CPUTime.Seconds(),
+		received[0]/1e6, usage.ReadBytes/1e6, usage.WrittenBytes/1e6, m.describePeakMemory(), subject.ReadLogTail())
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,8 @@ type syntheticServers struct {
 	shards  []attestation.ShardSet
 	network sharedNetwork
 	gossip  *gossip.Service
+	// isTenthOffline stops the attestations of every tenth server.
+	isTenthOffline atomic.Bool
 }
 
 // sharedNetwork answers for each of its transports, and sends nothing.
@@ -84,9 +87,9 @@ func listAssignedShards(genesis membership.Genesis) (sets []attestation.ShardSet
 	return sets
 }
 
-// listAuditTargets returns the servers that each server audits at the given time, by index, if all are online.
-func listAuditTargets(genesis membership.Genesis, at time.Time) [][]int {
-	roster, targets := audit.NewRoster(genesis.Members, genesis.Policy, func(int) bool { return true }), make([][]int, len(genesis.Members.Servers))
+// listAuditTargets returns the servers that each server audits at the given time, by index.
+func listAuditTargets(genesis membership.Genesis, at time.Time, isOnline func(int) bool) [][]int {
+	roster, targets := audit.NewRoster(genesis.Members, genesis.Policy, isOnline), make([][]int, len(genesis.Members.Servers))
 	for target := range targets {
 		for _, auditor := range roster.AppendAuditors(nil, target, audit.ComputeWindow(genesis.Policy, at)) {
 			targets[auditor] = append(targets[auditor], target)
@@ -94,6 +97,8 @@ func listAuditTargets(genesis membership.Genesis, at time.Time) [][]int {
 	}
 	return targets
 }
+
+func isAlwaysOnline(int) bool { return true }
 
 // startSyntheticServers plays all servers but those at realIndexes, until the benchmark ends.
 func startSyntheticServers(b *testing.B, state testnet.State, source *ledgertest.Ledger, realIndexes []int) *syntheticServers {
@@ -158,11 +163,15 @@ func (s *syntheticServers) startSubscriber(subject testnet.Server) {
 	}
 }
 
+func (s *syntheticServers) isOnline(index int) bool {
+	return s.network[index] == nil || index%10 != 9 || !s.isTenthOffline.Load()
+}
+
 // attestForever signs the first attestations at once, and then spreads them evenly over each interval.
 func (s *syntheticServers) attestForever() {
 	archive := s.ledger.Archive
 	for sequence, due := uint64(1), time.Now(); ; sequence++ {
-		targets := listAuditTargets(archive.Genesis, time.Now())
+		targets := listAuditTargets(archive.Genesis, time.Now(), s.isOnline)
 		for index, server := range s.state.Servers {
 			if sequence > 1 {
 				due = due.Add(archive.Genesis.Policy.AttestationInterval / time.Duration(len(targets)))
@@ -170,7 +179,7 @@ func (s *syntheticServers) attestForever() {
 			if wakeup.Sleep(s.ctx, time.Until(due)) != nil {
 				return
 			}
-			if s.network[index] == nil {
+			if s.network[index] == nil || !s.isOnline(index) {
 				continue
 			}
 			header := s.ledger.Current().Header
