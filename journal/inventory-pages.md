@@ -30,6 +30,7 @@ link unverified. So the pass only omits the pages, and the auditor decides that 
 
 **Prefixes** grew from 40 to 64 bits. After the loss of half of 20 million files, 91 stored files would have shared a prefix with a lost one (calculated).
 
-**A wrong guess.** The first `claimReader` held a mutex during a fetch. The audit's two goroutines then blocked the fake clock of the tests.
+**Two mistakes.** With 1,024 ranges, the largest attestation exceeded its limit by 4 KB, since its test had no ranges. It now has, and the limit is 512.
+The first `claimReader` held a mutex during a fetch. The audit's two goroutines then blocked the fake clock of the tests.
 
-**What remains.** A scan waits 20 s for one operator, which is 200 pages, or up to 3 MB, at a round trip of 100 ms. It fetches one page at a time. Beyond that and the cache, files are reported as unknown.
+**What remains.** A scan waits 20 s for one operator, which is 200 pages, or up to 1.6 MB of ranges, at a round trip of 100 ms. It fetches one page at a time. Beyond that and the cache, files are reported as unknown.

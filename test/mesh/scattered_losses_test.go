@@ -17,7 +17,7 @@ import (
 
 // Both servers lose every second file in the order of IDs, so each other file needs its own range.
 func TestFilesCountAfterMoreScatteredLossesThanAnAttestationHolds(t *testing.T) {
-	const lostCount = 6*attestation.MaxIDRangeCount + 500
+	const lostCount = 12*attestation.MaxIDRangeCount + 500
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 2})
 	tree, paths := map[string][]byte{}, map[content.ID]string{}
 	var ids []content.ID

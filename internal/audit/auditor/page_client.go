@@ -14,8 +14,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// maxCachedPageCount bounds the memory for other servers' inventories at 24 MiB. No result depends on a page staying cached.
-const maxCachedPageCount = 1024
+// maxCachedPageCount bounds the memory for other servers' inventories at 32 MiB. No result depends on a page staying cached.
+const maxCachedPageCount = 2048
 
 // pageClient fetches the inventory pages of other servers on demand.
 type pageClient struct {

@@ -139,6 +139,7 @@ func TestLargestStatementFitsThePayloadLimit(t *testing.T) {
 	statement.Inventory.Incomplete, statement.LedgerStalled = statement.Inventory.Shards, true
 	statement.ShardFlags = attestation.ShardFlags{Linked: statement.Inventory.Shards, Oversized: statement.Inventory.Shards}
 	statement.Inventory.Gaps = slices.Repeat([]attestation.GapRun{{FirstShard: 65535, FirstEpoch: 1 << 60, LastEpoch: 1 << 60}}, attestation.MaxGapRunCount)
+	statement.Inventory.Retained = attestation.EncodeIDRanges(make([]attestation.IDRange, attestation.MaxIDRangeCount))
 	statement.Budget = attestation.Budget{IsCapped: true, RemainingBytes: 1 << 60}
 	repair := attestation.Repair{Shard: 65535, StartUnixMilli: 1 << 42, StoredCount: 1 << 31, TotalCount: 1 << 31, RemainingBytes: 1 << 60, Cursor: 1 << 60, Epoch: 1 << 60}
 	statement.Repairs = slices.Repeat([]attestation.Repair{repair}, attestation.MaxRepairCount)

@@ -46,6 +46,7 @@ type MeshView struct {
 	Latest map[identity.PublicKey]attestation.Verified
 }
 
+// FetchMeshView derives the state of every server from the attestations that several servers send.
 func (c *Client) FetchMeshView(ctx context.Context) (MeshView, error) {
 	members, err := c.FetchMembership(ctx)
 	if err != nil {

@@ -51,7 +51,7 @@ func checkSampleDistribution(t *testing.T, l *ledgertest.Ledger, filter ledger.S
 	chiSquared := 0.0
 	for id, weight := range weights {
 		expected := float64(drawCount) * weight / total
-		chiSquared += math.Pow(counts[id]-expected, 2) / expected
+		chiSquared += (counts[id] - expected) * (counts[id] - expected) / expected
 	}
 	if degrees := float64(len(weights) - 1); degrees < 10 || chiSquared > degrees+4*math.Sqrt(2*degrees) {
 		t.Errorf("filter=%+v: chiSquared=%.0f with degrees=%.0f", filter, chiSquared, degrees)

@@ -12,7 +12,7 @@ import (
 
 const (
 	// MaxIDRangeCount bounds the ranges in an attestation and in a [Page].
-	MaxIDRangeCount = 1024
+	MaxIDRangeCount = 512
 	prefixBytes     = 8
 	prefixBits      = 8 * prefixBytes
 	idRangeBytes    = 2 * prefixBytes

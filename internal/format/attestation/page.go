@@ -12,9 +12,10 @@ import (
 const (
 	// PageRoute takes a POST of a [PageRequest], and answers with the encoded [Page].
 	PageRoute = "/v1/inventory"
-	// MaxPageRequestBytes bounds an encoded [PageRequest], and MaxPageBytes an encoded [Page].
+	// MaxPageRequestBytes bounds an encoded [PageRequest].
 	MaxPageRequestBytes = 64
-	MaxPageBytes        = 24 << 10
+	// MaxPageBytes bounds an encoded [Page].
+	MaxPageBytes = 16 << 10
 
 	// Each level of the tree divides the ID prefixes by their next levelBits bits.
 	levelBits  = 2

@@ -208,7 +208,7 @@ func TestInventoryCoversExactlyTheStoredObjectsAfterRandomLosses(t *testing.T) {
 func TestInventoryCoversExactlyTheStoredObjectsPastTheInlineRanges(t *testing.T) {
 	m := &claimsModel{claims: newClaims(modelShardBits), epoch: 1}
 	m.claims.epoch = m.epoch
-	for index := range 24 * attestation.MaxIDRangeCount {
+	for index := range 48 * attestation.MaxIDRangeCount {
 		m.objects = append(m.objects, &modelObject{content.ID{0, byte(index >> 8), byte(index)}, 1, index%2 == 0})
 	}
 	m.claims.claimShard(0, m.scanShard(0))
