@@ -77,6 +77,9 @@ type wideAreaNetwork struct {
 }
 
 func (n wideAreaNetwork) Send(to signing.PublicKey, method string, message []byte) {
+	if isPaused(n.wideArea, n.self) {
+		return // A paused voter keeps resending, and each message would hold a goroutine.
+	}
 	go func() {
 		if n.transmit(n.ctx, n.self, to, method, message) == nil {
 			n.Network.Send(to, method, message)
@@ -127,6 +130,12 @@ func runWideAreaCluster(t *testing.T, operatorCount, serverCount int, run func(*
 		}
 		run(c, w)
 	})
+}
+
+func isPaused(w *wideArea, key signing.PublicKey) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Contains(w.pausedKeys, key)
 }
 
 func (w *wideArea) pause(key signing.PublicKey) {
