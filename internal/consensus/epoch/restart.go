@@ -1,10 +1,15 @@
 package epoch
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
+
+// maxRepeatedQueryCount bounds the signers that get a query while an earlier one may still be in transit. Without
+// it, the queries of a mesh that restarts as a whole add load for as long as that load delays their answers.
+const maxRepeatedQueryCount = 16
 
 // restartState tracks Restart: the queries by which a process learns where an earlier
 // process with its key may have signed, since it cannot tell that its disk is old.
@@ -29,7 +34,9 @@ type responder struct {
 	incarnation *signing.Incarnation
 	// heardSequence is the latest query at the arrival of its first answer, and answeredSequence the latest that it answered.
 	heardSequence, answeredSequence uint64
-	isIntact                        bool
+	// askedSequence is the latest query that was sent to it, or 0 if its link has failed since.
+	askedSequence uint64
+	isIntact      bool
 }
 
 func (r responder) spansQuery(sequence uint64) bool {
@@ -68,19 +75,47 @@ func (s *restartState) hasSpanningQuorum(signers signerSet, isAdopted func(index
 	return false
 }
 
-// listAwaited returns the signers that the next query goes to: those that have not answered and,
+// listAwaited returns the indexes of the signers whose answer is needed: those that have not answered and,
 // once a quorum has, those that are not intact or do not span the query after the latest first answer.
-func (s *restartState) listAwaited(signers signerSet, isAdopted func(index int) bool) (awaited []signing.PublicKey) {
+func (s *restartState) listAwaited(isAdopted func(index int) bool) (awaited []int) {
 	var heardSequence uint64
 	for _, answered := range s.responders {
 		heardSequence = max(heardSequence, answered.heardSequence)
 	}
 	for index, answered := range s.responders {
 		if answered.incarnation == nil || !isAdopted(index) || (s.hasQuorum && (!answered.isIntact || !answered.spansQuery(heardSequence+1))) {
-			awaited = append(awaited, signers.signers[index])
+			awaited = append(awaited, index)
 		}
 	}
 	return awaited
+}
+
+// selectReceivers returns those of awaited that the current query goes to: each that has no useful query in
+// transit, and the maxRepeatedQueryCount others that were asked longest ago.
+func selectReceivers(state *restartState, config Config, signers []signing.PublicKey, awaited []int) (receivers []signing.PublicKey) {
+	var inTransit []int
+	for _, index := range awaited {
+		asked := &state.responders[index]
+		if config.isDisconnected(signers[index]) {
+			asked.askedSequence = 0
+		} else if asked.askedSequence > max(asked.heardSequence, asked.answeredSequence) {
+			inTransit = append(inTransit, index)
+		} else {
+			asked.askedSequence = state.sequence
+		}
+	}
+	slices.SortStableFunc(inTransit, func(a, b int) int {
+		return cmp.Compare(state.responders[a].askedSequence, state.responders[b].askedSequence)
+	})
+	for _, index := range inTransit[:min(len(inTransit), maxRepeatedQueryCount)] {
+		state.responders[index].askedSequence = state.sequence
+	}
+	for _, index := range awaited {
+		if sequence := state.responders[index].askedSequence; sequence == 0 || sequence == state.sequence {
+			receivers = append(receivers, signers[index])
+		}
+	}
+	return receivers
 }
 
 // mayVote reports whether this process may sign a proposal, prepare or commit in the current round.
@@ -135,8 +170,8 @@ func (m *Machine) runRestart() {
 	}
 	if state.resend.expire(&m.clock, m.config.RoundTimeout) {
 		state.sequence++
-		awaited := slices.DeleteFunc(state.listAwaited(m.signerSet, isAdopted), func(key signing.PublicKey) bool { return key == m.config.Key })
-		m.send(m.newQuery(state.sequence > state.baseSequence+1), awaited...)
+		awaited := slices.DeleteFunc(state.listAwaited(isAdopted), func(index int) bool { return index == m.selfIndex })
+		m.send(m.newQuery(state.sequence > state.baseSequence+1), selectReceivers(state, m.config, m.signers, awaited)...)
 	}
 }
 

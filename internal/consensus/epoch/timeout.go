@@ -85,7 +85,9 @@ func (m *Machine) getRoundDeadline() time.Duration {
 		return deadline
 	case !m.lacksChangeSet():
 		// A pause of this process during its work would otherwise extend the round by as much.
-		return deadline + m.growTimeout(min(round.workTime, m.maxBuildTime)) + min(m.getTransferAllowance(), maxHolderAllowanceCount*m.getRoundTimeout())
+		// It grows linearly: 130 times a long build would make one lost message stall the round for half an hour.
+		workAllowance := min(round.workTime, m.maxBuildTime) * time.Duration(2+m.stalledCount) / 2
+		return deadline + workAllowance + min(m.getTransferAllowance(), maxHolderAllowanceCount*m.getRoundTimeout())
 	case round.hasLargeProposal() && m.stalledCount < replicatedRoundCount && m.config.IsReplicating != nil && m.config.IsReplicating():
 		return deadline
 	default:

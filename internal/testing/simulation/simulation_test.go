@@ -160,3 +160,10 @@ func TestSeedDeterminesTheTraceWhateverIsMemoized(t *testing.T) {
 		}
 	}
 }
+
+// The proposal of round 16 is lost for one of three voters, after a build of many seconds.
+func TestLostSlowProposalAfterManyStalledRoundsEndsItsRound(t *testing.T) {
+	if err := NewSimulator(new(Memo)).RunSlowSchedule(8574); err != nil {
+		t.Error(err)
+	}
+}
