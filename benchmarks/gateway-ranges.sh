@@ -17,12 +17,12 @@ url=http://127.0.0.1:8080/files
 key=$(curl --silent --fail --retry 20 --retry-all-errors --retry-delay 1 "$url?list-type=2&max-keys=1&prefix=$1/" | sed -n 's|.*<Key>\(.*\)</Key>.*|\1|p')
 size=$(curl --silent --fail --head --output /dev/null --write-out '%header{content-length}' "$url/$key")
 
-# time_ranges LABEL URL IS_RANDOM
+# time_ranges LABEL URL SEED. With SEED 0, the ranges are sequential.
 time_ranges() {
-	awk -v url="$2" -v is_random="$3" -v count=$((size / 65536)) 'BEGIN {
-		srand(1)
+	awk -v url="$2" -v seed="$3" -v count=$((size / 65536)) 'BEGIN {
+		srand(seed)
 		for (i = 0; i < 1000; i++) {
-			first = 65536 * (is_random ? int(rand() * count) : i)
+			first = 65536 * (seed ? int(rand() * count) : i)
 			printf "%sfail\nurl=%s\nrange=%d-%d\n", i ? "next\n" : "", url, first, first + 65535
 		}
 	}' >"$directory/ranges"
@@ -33,6 +33,9 @@ time_ranges() {
 time_ranges "cold sequential" "$url/$key" 0
 curl --silent --fail --output "$directory/file" "$url/$key"
 cmp --bytes $((1000 * 65536)) "$directory/cold-sequential" "$directory/file"
-time_ranges "warm random" "$url/$key" 1
-time_ranges "nginx random" http://127.0.0.1:8082/file 1
-cmp "$directory/warm-random" "$directory/nginx-random"
+for seed in 1 2 3; do
+	time_ranges "warm random" "$url/$key" $seed
+	time_ranges "nginx random" http://127.0.0.1:8082/file $seed
+	cmp "$directory/warm-random" "$directory/nginx-random"
+	rm "$directory"/*-random
+done

@@ -16,8 +16,8 @@ import (
 )
 
 // maxCoalescedBytes bounds the buffer in which a header and the start of its body are
-// joined, so that the two take one system call.
-const maxCoalescedBytes = 64 << 10
+// joined, so that the two take one system call. It has room for the common range of 64 KiB.
+const maxCoalescedBytes = 128 << 10
 
 // statusLineSpace is left free before the fields, because the status comes last.
 const statusLineSpace = 64
