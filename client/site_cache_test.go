@@ -27,11 +27,11 @@ import (
 // testSite is a mesh with a site cache.
 type testSite struct {
 	*apitest.Mesh
-	t     *testing.T
-	files map[string][]byte
-	url   string
-	cache *client.Cache
-	fault atomic.Pointer[apitest.Fault]
+	t              *testing.T
+	files          map[string][]byte
+	url, directory string
+	cache          *client.Cache
+	fault          atomic.Pointer[apitest.Fault]
 	// errorCount counts the calls of OnSiteCacheError.
 	errorCount atomic.Int64
 }
@@ -46,7 +46,7 @@ func newCache(t *testing.T, reader *client.Client, directory string) *client.Cac
 }
 
 func startSite(t *testing.T, directory string) *testSite {
-	s := &testSite{Mesh: apitest.Start(t, 2), t: t, files: generateFiles("tree", 300)}
+	s := &testSite{Mesh: apitest.Start(t, 2), t: t, directory: directory, files: generateFiles("tree", 300)}
 	s.files["large"], s.files["medium"] = generateBytes(5<<20+17), generateBytes(300_001)
 	s.Publish(s.files)
 	s.cache = newCache(t, openReader(t, s.Mesh, client.Options{}), directory)
@@ -247,5 +247,31 @@ func TestRetirementErasesTheCachedBytes(t *testing.T) {
 	}
 	if err := readFile("medium"); !errors.Is(err, client.ErrRetired) || !isOnDisk("large") {
 		t.Errorf("err=%v isOtherCached=%t, expected ErrRetired and true", err, isOnDisk("large"))
+	}
+}
+
+func TestCachedFileIsReadDuringAnOutageAfterOneWait(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, t.TempDir())
+	file, err := openReader(t, s.Mesh, client.Options{}).Resolve(t.Context(), "medium", 0)
+	if err == nil {
+		_, err = s.cache.ReadFile(t.Context(), file, client.Range{}, io.Discard)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, server := range s.Servers {
+		server.SetFault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) { <-request.Context().Done() })
+	}
+	// The first read finds no cached page, as after a new epoch.
+	cache, startedAt := newCache(t, openReader(t, s.Mesh, client.Options{}), s.directory), time.Now()
+	for offset := range int64(20) {
+		actual := make([]byte, 10)
+		if _, err := cache.ReadAt(t.Context(), file, actual, offset); err != nil || !bytes.Equal(actual, s.files["medium"][offset:][:10]) {
+			t.Fatalf("offset=%d: err=%v, expected the file's bytes", offset, err)
+		}
+	}
+	if actual := time.Since(startedAt); actual > 20*time.Second {
+		t.Errorf("duration=%v, expected one wait of 2 s and not one for each read", actual)
 	}
 }

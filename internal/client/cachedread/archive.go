@@ -21,6 +21,10 @@ import (
 const (
 	// prefetchOutageTimeout is short, since a reader that waits for a prefetch must get its own error.
 	prefetchOutageTimeout = time.Second
+	// prefetchReceiverCount is small, since the system runs one write to a file at a time.
+	prefetchReceiverCount = 8
+	// unansweredPeriod is the time after a lookup without an answer in which reads use only the cached pages, unless a certificate arrives.
+	unansweredPeriod = 30 * time.Second
 	// retirementCheckInterval is how soon the blocks of a retired file are erased if nobody tries to read it.
 	retirementCheckInterval = 5 * time.Minute
 	// A check reads one changed entry for each bytesPerCheckedEntry in the cache, and minCheckedEntryCount more.
@@ -35,6 +39,7 @@ type Archive struct {
 	// checkRequests wakes EraseRetired. hasRead is set by the first read.
 	checkRequests chan struct{}
 	hasRead       atomic.Bool
+	unansweredAt  atomic.Pointer[time.Time]
 	// FetchedBytes counts the content that has been downloaded or, by a prefetch, requested.
 	FetchedBytes atomic.Int64
 }
@@ -58,7 +63,15 @@ func (a *Archive) CheckFile(ctx context.Context, file model.File) error {
 	if err := a.Lifetime.Err(); err != nil {
 		return err // No prefetch would start or end.
 	}
-	err := read.CheckNotRetired(ctx, a.Client, file)
+	startedAt, maxWait := time.Now(), session.MaxCertificateWait
+	if unansweredAt := a.unansweredAt.Load(); unansweredAt != nil && startedAt.Sub(*unansweredAt) < unansweredPeriod && a.Freshness.IsMarked() {
+		maxWait = 0 // Otherwise an outage would delay every read of a cached block.
+	}
+	isAnswered, err := read.CheckNotRetired(ctx, a.Client, file, maxWait)
+	if !isAnswered && maxWait > 0 && ctx.Err() == nil {
+		a.unansweredAt.Store(new(time.Now()))
+		a.Freshness.RecordMark()
+	}
 	if err != nil || (!a.hasRead.Load() && !a.hasRead.Swap(true)) {
 		wakeup.Signal(a.checkRequests)
 	}
@@ -87,7 +100,7 @@ func (a *Archive) ReadFiles(ctx context.Context, requests iter.Seq2[model.FileRe
 			return yield(request, err)
 		})
 	}
-	return read.StreamFiles(ctx, a.Client, counted, model.ReadFilesOptions{OutageTimeout: prefetchOutageTimeout})
+	return read.StreamFiles(ctx, a.Client, counted, model.ReadFilesOptions{OutageTimeout: prefetchOutageTimeout, ReceiverCount: prefetchReceiverCount})
 }
 
 // ListAfter implements [Source].

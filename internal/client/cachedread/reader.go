@@ -153,9 +153,6 @@ func (c *rangeRead) loadMissing(end int64) error {
 	if r.runs != nil && c.file.Size <= maxWholeFileBytes {
 		span = content.Span{Length: c.file.Size}
 	}
-	if c.offset == 0 {
-		r.streams.recordMiss(c.file)
-	}
 	return r.fetcher.loadSpan(c.ctx, c.file, span)
 }
 

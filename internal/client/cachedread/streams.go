@@ -23,7 +23,7 @@ const (
 	maxStreamCount = 16
 	// streamIdleTimeout ends a stream that waits for a read.
 	streamIdleTimeout = 10 * time.Second
-	// Misses outside every stream start one at doubling intervals, up to maxMissInterval.
+	// Files outside every stream start one at doubling intervals, up to maxMissInterval.
 	maxMissInterval = 256
 	// maxRecentReadCount bounds the remembered reads, which a stream may reach only afterwards.
 	maxRecentReadCount = 4096
@@ -50,7 +50,7 @@ type fileKey struct {
 	id   content.ID
 }
 
-// stream visits the files that follow one miss. It fetches nothing until one of them is read.
+// stream visits the files that follow one read. It fetches nothing until one of them is read.
 type stream struct {
 	files []*expectedFile
 	// readPosition and endPosition are the positions of the furthest file that was read, and expected.
@@ -87,21 +87,16 @@ func (t *streamTracker) recordRead(file model.File, offset, end int64) {
 	defer t.mutex.Unlock()
 	if found := t.expected[key]; found != nil {
 		t.creditRead(found, end-offset)
-	} else if readBytes, isKnown := t.recentReads.Peek(key); isKnown || offset == 0 {
+	} else if readBytes, isKnown := t.recentReads.Peek(key); isKnown {
 		t.recentReads.Add(key, readBytes+end-offset)
+	} else if offset == 0 {
+		t.recentReads.Add(key, end)
+		t.recordMiss(file)
 	}
 }
 
-// recordMiss takes a miss at the start of file. t may be nil.
+// recordMiss takes the first read of a file that no stream expects. A cached file counts too, since a stream also fetches the manifest ahead.
 func (t *streamTracker) recordMiss(file model.File) {
-	if t == nil {
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.expected[fileKey{file.Path, file.BLAKE3}] != nil {
-		return
-	}
 	if t.missCount++; t.missCount < t.missInterval {
 		return
 	}

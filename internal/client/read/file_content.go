@@ -59,7 +59,7 @@ func (f *fileContent) receive() error {
 		session.WaitForTask(r.ctx, f.arrived)
 	}
 	if f.err == nil && r.ctx.Err() == nil {
-		f.err = CheckNotRetired(r.ctx, r.client, f.request.File)
+		_, f.err = CheckNotRetired(r.ctx, r.client, f.request.File, session.MaxCertificateWait)
 	}
 	if err := r.ctx.Err(); err != nil {
 		return err
@@ -71,21 +71,22 @@ func (f *fileContent) receive() error {
 }
 
 // CheckNotRetired returns an error if the newest epoch is known to have retired file. As in [StreamFile], the caller has
-// named the bytes, so a lookup that fails or is late does not stop the read.
-func CheckNotRetired(ctx context.Context, c *session.Client, file model.File) error {
+// named the bytes, so a lookup that fails or exceeds maxWait does not stop the read. isAnswered is false after such a lookup, or without a necessary one.
+func CheckNotRetired(ctx context.Context, c *session.Client, file model.File, maxWait time.Duration) (isAnswered bool, _ error) {
 	request := newPinnedLookup(file)
 	current, err := findCachedFile(c, request)
-	if c.Freshness.StartRead(time.Now()) == renewal.Expired || err != nil {
-		ctx, cancel := context.WithTimeout(ctx, session.MaxCertificateWait)
+	if isAnswered = c.Freshness.StartRead(time.Now()) != renewal.Expired && err == nil; !isAnswered && maxWait > 0 {
+		ctx, cancel := context.WithTimeout(ctx, maxWait)
 		defer cancel()
-		var resolved resolution
-		resolved, err = resolveWithCache(ctx, c, request)
-		current = resolved.file
+		resolved, lookupErr := resolveWithCache(ctx, c, request)
+		if isAnswered = lookupErr == nil || (ctx.Err() == nil && !errors.Is(lookupErr, model.ErrUnavailable)); lookupErr == nil {
+			current, err = resolved.file, nil
+		}
 	}
 	if err == nil && current.BLAKE3 == file.BLAKE3 && current.RetiredEpoch != 0 {
-		return &model.RetiredError{File: current}
+		return isAnswered, &model.RetiredError{File: current}
 	}
-	return nil
+	return isAnswered, nil
 }
 
 // WriteTo implements [io.WriterTo].
