@@ -7,6 +7,7 @@ dependencies:
   - boto3
   - dask-core
   - fsspec
+  - h5netcdf
   - h5py
   - libgdal-core
   - mypy

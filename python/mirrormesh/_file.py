@@ -1,8 +1,7 @@
 """The seekable file object of the file system."""
 
 from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass
+from contextlib import closing
 from typing import Any, cast
 
 from fsspec.caching import MMapCache
@@ -12,28 +11,13 @@ from mirrormesh._block_cache import SparseFileCache
 from mirrormesh._response import Response
 from mirrormesh.errors import ArchiveError
 
-# A request asks for this multiple of the bytes read in sequence so far. A scan then needs few
-# requests, and random access downloads little that it does not use.
-READ_AHEAD_FACTOR = 16
-# Downloading a file of this size takes less time than the round trip of one seek.
-MAX_WHOLE_FILE_BYTES = 256 << 10
-
-
-@dataclass
-class _Download:
-    """A sequence of adjacent reads. One thread at a time owns it."""
-
-    start_offset: int
-    next_offset: int
-    response: Response | None = None
-
-    def cancel(self) -> None:
-        if self.response is not None:
-            self.response.close()
+# Each request costs the bridge's round trip. So one takes this part of the bytes read in sequence, if that is more.
+BATCH_DIVISOR = 4
+MAX_BATCH_BYTES = 2 << 20
 
 
 class ArchiveFile(AbstractBufferedFile):
-    """One version of a file. Sequential reads share a download that runs ahead of them.
+    """One version of a file. The bridge caches its bytes, and fetches ahead of sequential reads.
 
     fsspec's prefetching caches call _fetch_range from their own threads.
     """
@@ -41,11 +25,10 @@ class ArchiveFile(AbstractBufferedFile):
     DEFAULT_BLOCK_SIZE = 64 << 10
 
     def __init__(self, request_range: Callable[[int, int], Response], *args: Any, **kwargs: Any) -> None:
-        """request_range(offset, length) starts a download. The other arguments are fsspec's."""
+        """request_range(offset, length) starts a read. The other arguments are fsspec's."""
         self._request_range = request_range
-        # list.pop is atomic and transfers ownership. A lock could stay held after a fork or an interrupt.
-        self._idle_downloads: list[_Download] = []
-        self._content: bytes | None = None
+        # The start of the sequential reads, and the offset and bytes of their last batch. Threads replace it whole.
+        self._batch = (0, 0, b"")
         super().__init__(*args, **kwargs)
 
     @property
@@ -66,45 +49,23 @@ class ArchiveFile(AbstractBufferedFile):
         self.seek(len(data), 1)
         return data
 
-    def close(self) -> None:
-        """Close the file and cancel its download."""
-        super().close()
-        self._cancel_downloads(kept_count=0)
-
-    def _cancel_downloads(self, kept_count: int) -> None:
-        with suppress(IndexError):
-            while len(self._idle_downloads) > kept_count:
-                self._idle_downloads.pop(0).cancel()
-
-    def _take_download(self, offset: int) -> _Download:
-        with suppress(IndexError):
-            download = self._idle_downloads.pop()
-            if download.next_offset == offset:
-                return download
-            download.cancel()
-        return _Download(offset, offset)
-
     def _fetch_range(self, start: int, end: int) -> bytes:
-        if self.size > MAX_WHOLE_FILE_BYTES:
-            return self._download_range(start, end)
-        if self._content is None:
-            self._content = self._download_range(0, self.size)
-        return self._content[start:end]
+        end = min(end, self.size)
+        run_start, batch_offset, batch = self._batch
+        if not batch_offset <= start <= batch_offset + len(batch):
+            run_start, batch_offset, batch = start, start, b""
+        data = batch[start - batch_offset : max(start, end) - batch_offset]
+        offset = start + len(data)
+        if offset >= end:
+            return data
+        batch_end = min(offset + min((start - run_start) // BATCH_DIVISOR, MAX_BATCH_BYTES), self.size)
+        batch = self._receive_range(offset, max(end, batch_end) - offset)
+        self._batch = (run_start, offset, batch) if batch_end > end else (run_start, end, b"")
+        return data + batch[: end - offset]
 
-    def _download_range(self, start: int, end: int) -> bytes:
-        download, parts = self._take_download(start), []
-        try:
-            while (length := min(end, self.size) - download.next_offset) > 0:
-                if download.response is None or not download.response.has_data():
-                    read_ahead_bytes = READ_AHEAD_FACTOR * (download.next_offset - download.start_offset)
-                    download.response = self._request_range(download.next_offset, max(length, read_ahead_bytes))
-                parts.append(download.response.read_bytes(length))
-                if not parts[-1]:
-                    raise ArchiveError(f"path={self.path!r} ends before size={self.size}")
-                download.next_offset += len(parts[-1])
-        except BaseException:
-            download.cancel()  # After an interrupt, the position in the response is unknown.
-            raise
-        self._idle_downloads.append(download)
-        self._cancel_downloads(kept_count=0 if self.closed else 1)
-        return b"".join(parts)
+    def _receive_range(self, offset: int, length: int) -> bytes:
+        with closing(self._request_range(offset, length)) as response:
+            data = response.read_bytes()
+        if len(data) < length:
+            raise ArchiveError(f"path={self.path!r} ends before size={self.size}")
+        return data

@@ -51,10 +51,6 @@ class Response:
         self._remaining_bytes = 0
         self._remaining_frame_bytes = 0
 
-    def has_data(self) -> bool:
-        """Report whether read_bytes can continue. It cannot after close, or in a forked process."""
-        return not self._is_complete and self._connection.fileno() >= 0
-
     def read_bytes(self, max_length: int | None = None) -> bytes:
         """Return the next max_length bytes of a file's range, or all that remain if they are fewer."""
         self._wait_for_data()

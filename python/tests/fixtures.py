@@ -44,6 +44,7 @@ def publish_fixtures(directory: Path) -> None:
     write_files(directory / "names", {name: name.encode() for name in SPECIAL_NAMES})
     TABLE.to_parquet(directory / "table", partition_cols=["year"], basename_template="part-{i}.parquet")
     TABLE.to_csv(directory / "table.csv.gz", index=False)
+    xarray.Dataset({"depth": (("y", "x"), SPARSE_VALUES)}).to_netcdf(directory / "ocean.nc", engine="h5netcdf")
     for offset, name in enumerate(["sparse", "version2", "sharded", "retired", "lost"]):
         encoding = {"chunks": (10, 10)} | ({"shards": (20, 20)} if name == "sharded" else {})
         xarray.Dataset({"depth": (("y", "x"), SPARSE_VALUES + offset)}).to_zarr(

@@ -75,7 +75,7 @@ class ProcessTest(unittest.TestCase):
 
         with fs.open("data/large.bin") as file:
             file.read(200_000)
-            file.read(200_000)  # The second sequential read leaves a download in progress.
+            file.read(200_000)  # The second sequential read leaves a prefetch in progress.
             for context in (multiprocessing.get_context("fork"), multiprocessing.get_context("spawn")):
                 worker = context.Process(target=check_first_version, args=(fs, file))
                 worker.start()

@@ -38,6 +38,8 @@ class ReadTest(unittest.TestCase):
         for example in re.findall("```python(.*?)```", Path("../../docs/manual/python.md").read_text(), re.DOTALL):
             exec(example, variables)
         pandas.testing.assert_frame_equal(variables["table"], TABLE)
+        self.assertEqual(variables["arrow_table"]["value"].to_pylist(), list(TABLE["value"]))
+        numpy.testing.assert_array_equal(variables["grid"]["depth"].values, SPARSE_VALUES)
 
     def test_small_parquet_file_takes_one_request(self) -> None:
         with mock.patch.object(self.fs, "_send_request", wraps=self.fs._send_request) as send_request:
