@@ -43,8 +43,6 @@ type Config struct {
 	HasSpareInodes func() bool
 	// HasProofs means that each fetch writes the piece's proof before its bytes.
 	HasProofs bool
-	// IdleTimeout, if not 0, makes [Cache.Trim] remove pieces that were not read for this long.
-	IdleTimeout time.Duration
 }
 
 // FetchFunc writes the verified proof, if [Config.HasProofs], and then the verified bytes of piece.
@@ -148,53 +146,23 @@ func (c *Cache) createReader(object content.Object, offset int64, fetch FetchFun
 	limitBytes := c.computeLimit()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	found, _, err := c.findOrFetchLocked(object, offset, fetch, maxPinnedShare, limitBytes)
-	if err != nil {
-		return nil, err
-	}
-	return c.newReaderLocked(found), nil
-}
-
-// Prefetch is OpenAhead without a Reader. The piece stays in the cache until the one call of unpin. isStarted reports whether fetch runs.
-func (c *Cache) Prefetch(object content.Object, offset int64, fetch FetchFunc) (unpin func(), isStarted bool, err error) {
-	limitBytes := c.computeLimit()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if float64(c.pinnedBytes) >= readAheadShare*float64(limitBytes) {
-		return nil, false, ErrFull
-	}
-	found, isStarted, err := c.findOrFetchLocked(object, offset, fetch, readAheadShare, limitBytes)
-	if err != nil {
-		return nil, false, err
-	}
-	c.pinLocked(found)
-	found.openedAt = time.Now()
-	return func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		found.frequency = max(found.frequency, c.convertReadCount(1)) // A late reader may still come.
-		c.unpinLocked(found)
-	}, isStarted, nil
-}
-
-func (c *Cache) findOrFetchLocked(object content.Object, offset int64, fetch FetchFunc, maxPinnedShare float64, limitBytes int64) (_ *entry, isStarted bool, _ error) {
 	key := newPieceKey(object, offset)
 	found := c.entries[key]
 	// A server must not wait for a piece that it may be fetching from the one that asks.
 	if c.isClosed || (fetch == nil && (found == nil || (c.config.HasProofs && !found.isComplete()))) {
-		return nil, false, ErrUnavailable
+		return nil, ErrUnavailable
 	}
 	if found != nil {
-		return found, false, nil
+		return c.newReaderLocked(found), nil
 	}
 	created := c.newEntryLocked(key, object.Size)
 	if float64(c.pinnedBytes+created.costBytes) > maxPinnedShare*float64(limitBytes) {
-		return nil, false, ErrFull
+		return nil, ErrFull
 	}
 	evicted := c.evictLocked(limitBytes - created.costBytes)
 	c.insertLocked(created)
 	c.startFetchLocked(created, fetch, evicted)
-	return created, true, nil
+	return c.newReaderLocked(created), nil
 }
 
 func (c *Cache) computeLimit() int64 {

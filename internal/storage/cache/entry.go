@@ -42,7 +42,6 @@ type entry struct {
 	// Cache.mutex guards the remaining fields.
 	cancelFetch context.CancelFunc
 	frequency   frequency
-	openedAt    time.Time
 	pinCount    int
 	queueIndex  int
 	isRemoved   bool

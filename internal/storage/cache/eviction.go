@@ -2,7 +2,6 @@ package cache
 
 import (
 	"container/heap"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
@@ -110,13 +109,8 @@ func (c *Cache) removeEntries(shouldRemove func(*entry) bool) {
 	deleteFiles(removed)
 }
 
-// Trim removes idle pieces, and evicts others if the spare space has shrunk.
-func (c *Cache) Trim() {
-	if timeout := c.config.IdleTimeout; timeout > 0 {
-		c.removeEntries(func(current *entry) bool { return time.Since(current.openedAt) > timeout })
-	}
-	c.Shrink(c.computeLimit())
-}
+// Trim evicts pieces if the spare space has shrunk.
+func (c *Cache) Trim() { c.Shrink(c.computeLimit()) }
 
 // Shrink evicts pieces until at most maxBytes remain, apart from those that are pinned.
 func (c *Cache) Shrink(maxBytes int64) {

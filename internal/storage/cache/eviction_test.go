@@ -84,20 +84,15 @@ func TestStalledReadersCannotOccupyTheCache(t *testing.T) {
 	})
 }
 
-func TestTrimYieldsSpareSpaceAndRemovesIdlePieces(t *testing.T) {
+func TestTrimYieldsSpareSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		spareBytes := int64(8 << 20)
-		c := newTestCache(t, Config{CapacityBytes: 8 << 20, GetSpareBytes: func() int64 { return spareBytes }, IdleTimeout: time.Hour})
+		c := newTestCache(t, Config{CapacityBytes: 8 << 20, GetSpareBytes: func() int64 { return spareBytes }})
 		readObject(t, c, newTestObject(0, 4*PieceSize))
 		spareBytes = 3 << 20
 		c.Trim()
 		if actual := len(listFiles(c)); actual != 2 {
 			t.Errorf("fileCount=%d with 3 MiB spare, expected 2", actual)
-		}
-		time.Sleep(2 * time.Hour)
-		c.Trim()
-		if actual := len(listFiles(c)); actual != 0 {
-			t.Errorf("fileCount=%d after the idle timeout, expected 0", actual)
 		}
 	})
 }

@@ -37,7 +37,6 @@ type Reader struct {
 
 func (c *Cache) newReaderLocked(target *entry) *Reader {
 	c.pinLocked(target)
-	target.openedAt = time.Now()
 	reader := &Reader{cache: c, entry: target, wasComplete: target.isComplete(), isPinned: true}
 	reader.pinTimer = time.AfterFunc(pinTimeout, reader.expirePin)
 	return reader
