@@ -162,7 +162,7 @@ func TestFaultySiteCacheCostsOnlyTime(t *testing.T) {
 	}{
 		"wrong bytes":   {inSpans(flipLastBit), true},
 		"short bodies":  {inSpans(func(body []byte) []byte { return body[:len(body)/2] }), true},
-		"wrong answers": {apitest.RewriteBody(func(request *http.Request, body []byte) []byte { return flipLastBit(body) }), true},
+		"wrong answers": {apitest.RewriteBody(func(_ *http.Request, body []byte) []byte { return flipLastBit(body) }), true},
 		"no site cache": {func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 			http.NotFound(writer, request)
 		}, true},

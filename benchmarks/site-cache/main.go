@@ -80,7 +80,8 @@ func startGateway(directory string) (kill func()) {
 	require(0, command.Start())
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(5 * time.Millisecond) {
 		if response, err := http.Head("http://" + address + "/healthz"); err == nil || time.Now().After(deadline) {
-			require(0, require(response, err).Body.Close())
+			require(0, err)
+			require(0, response.Body.Close())
 			return func() { _, _ = command.Process.Kill(), command.Wait() } // It reports the signal.
 		}
 	}

@@ -54,7 +54,10 @@ type Options struct {
 }
 
 // SiteCacheVariable is the environment variable with the default of Options.SiteCacheURL. NoSiteCache is a value of either.
-const SiteCacheVariable, NoSiteCache = "MIRRORMESH_SITE_CACHE", "none"
+const (
+	SiteCacheVariable = "MIRRORMESH_SITE_CACHE"
+	NoSiteCache       = "none"
+)
 
 // Epoch describes a certified epoch.
 type Epoch struct {

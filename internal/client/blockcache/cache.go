@@ -20,7 +20,8 @@ const (
 	// BlockBytes is the length of a block, unless it is the last of a write.
 	BlockBytes = content.GroupSize
 	// MinSizeBytes and MaxSizeBytes bound Config.SizeBytes.
-	MinSizeBytes, MaxSizeBytes = 16 << 20, 16 << 40
+	MinSizeBytes = 16 << 20
+	MaxSizeBytes = 16 << 40
 	// A new file has defaultSizeBytes, or the free space divided by freeSpaceDivisor if that is less.
 	defaultSizeBytes, freeSpaceDivisor = 10 << 30, 10
 	// memorySizeBytes is the size of a cache without a file.
@@ -180,12 +181,15 @@ func (c *Cache) EraseObjects(ids map[content.ID]bool) {
 	c.useRing(func(r *ring) error { return r.eraseObjects(ids) })
 }
 
-// Clear replaces the file with an empty one of the same size.
+// Clear frees the blocks of the file.
 func (c *Cache) Clear() {
-	c.mutex.Lock()
-	directory := c.config.Directory
-	c.mutex.Unlock()
-	c.useRing(func(r *ring) error { return clearFile(directory, int64(len(r.descriptors))) })
+	c.useRing(func(r *ring) error {
+		clear(r.descriptors[:r.countUsedUnits()])
+		if units, isFile := r.units.(fileUnits); isFile {
+			return units.file.Truncate(units.start)
+		}
+		return nil
+	})
 }
 
 // RaiseEpoch returns a number that the cache keeps for archiveID, after raising it to epoch. With isInitial, only an absent number is set.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -189,9 +188,8 @@ func TestAllProcessesFollowANewSize(t *testing.T) {
 		t.Errorf("capacityBytes=%d, expected the first process to use the new file", capacityBytes)
 	}
 	first.Clear()
-	var status syscall.Stat_t
-	if err := syscall.Stat(path, &status); err != nil || status.Blocks*512 > 64<<10 || readObject(t, second, 1, data) != 0 {
-		t.Errorf("blockCount=%d err=%v after Clear, expected an empty file", status.Blocks, err)
+	if image, err := os.ReadFile(path); err != nil || bytes.Contains(image, data) || second.FindMissing(newTestKey(1), 1) == 0 {
+		t.Errorf("err=%v, or the object is still there after Clear", err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -21,7 +22,11 @@ const (
 	lockTimeout, lockRetryDelay = 2 * time.Second, 2 * time.Millisecond
 )
 
-var errFault = errors.New("the disk is full or the file was truncated")
+var (
+	errFault       = errors.New("the disk is full or the file was truncated")
+	errInvalidFile = errors.New("the file has an invalid header, owner or mode")
+	errOtherSize   = errors.New("the file has another size")
+)
 
 // memoryUnits are the units of a ring without a file.
 type memoryUnits []byte
@@ -93,8 +98,9 @@ func openFileRing(directory string, sizeBytes int64) (*ring, error) {
 		return nil, err
 	}
 	defer func() { _ = unlock() }() // Its descriptor is closed anyway.
-	if r, err := mapFile(path); err == nil && (sizeBytes == 0 || computeUnitCount(sizeBytes) == int64(len(r.descriptors))) {
-		return r, nil
+	r, err := mapFile(path, sizeBytes)
+	if !errors.Is(err, errOtherSize) && !errors.Is(err, errInvalidFile) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
+		return r, err // A lack of descriptors or of address space must not empty the cache.
 	}
 	if sizeBytes == 0 {
 		sizeBytes = max(MinSizeBytes, min(defaultSizeBytes, measureFreeBytes(filepath.Dir(path))/freeSpaceDivisor))
@@ -102,26 +108,17 @@ func openFileRing(directory string, sizeBytes int64) (*ring, error) {
 	if err := replaceFile(path, computeUnitCount(sizeBytes)); err != nil {
 		return nil, err
 	}
-	return mapFile(path)
-}
-
-func clearFile(directory string, unitCount int64) error {
-	path, unlock, err := lockDirectory(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(replaceFile(path, unitCount), unlock())
+	return mapFile(path, sizeBytes)
 }
 
 // replaceFile creates an empty file, and makes the users of the previous one switch to it.
 func replaceFile(path string, unitCount int64) error {
-	previous, previousErr := mapFile(path)
+	if previous, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+		_, _ = previous.WriteAt(binary.NativeEndian.AppendUint32(nil, 1), int64(isReplacedOffset)) // Otherwise they keep it until they end.
+		_ = previous.Close()
+	}
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
-	}
-	if previousErr == nil {
-		_ = catchFault(func() error { previous.isReplaced.Store(true); return nil }) // Its users meet the same fault.
-		runtime.KeepAlive(previous)
 	}
 	if err := os.WriteFile(path, binary.NativeEndian.AppendUint64(binary.NativeEndian.AppendUint64(nil, uint64(unitCount)), ^uint64(unitCount)), 0o600); err != nil {
 		return err
@@ -129,7 +126,7 @@ func replaceFile(path string, unitCount int64) error {
 	return os.Truncate(path, computeMetadataBytes(unitCount))
 }
 
-func mapFile(path string) (_ *ring, err error) {
+func mapFile(path string, sizeBytes int64) (_ *ring, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
@@ -146,9 +143,12 @@ func mapFile(path string) (_ *ring, err error) {
 		return nil, err
 	}
 	unitCount := int64(binary.NativeEndian.Uint64(start[:]))
-	isValid := ^uint64(unitCount) == binary.NativeEndian.Uint64(start[8:]) && binary.NativeEndian.Uint32(start[24:]) == 0 && isPrivate(info)
+	isValid := ^uint64(unitCount) == binary.NativeEndian.Uint64(start[8:]) && binary.NativeEndian.Uint32(start[isReplacedOffset:]) == 0 && isPrivate(info)
 	if !isValid || unitCount < computeUnitCount(MinSizeBytes) || unitCount > computeUnitCount(MaxSizeBytes) || info.Size() < computeMetadataBytes(unitCount) {
-		return nil, fmt.Errorf("file=%q has an invalid header, owner or mode", path)
+		return nil, errInvalidFile
+	}
+	if sizeBytes != 0 && unitCount != computeUnitCount(sizeBytes) {
+		return nil, errOtherSize
 	}
 	metadata, err := mmap.MapRegion(file, int(computeMetadataBytes(unitCount)), mmap.RDWR, 0, 0)
 	if err != nil {

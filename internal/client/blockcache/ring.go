@@ -25,6 +25,7 @@ const (
 	// adjacentBlockCount consecutive blocks have adjacent buckets, so that they modify one page of the index.
 	adjacentBlockCount = 64
 
+	isReplacedOffset  = unsafe.Offsetof(header{}.isReplaced)
 	fixedBytes        = int64(unsafe.Sizeof(header{}))
 	unitMetadataBytes = int64(unsafe.Sizeof(descriptor{})) + 8*slotsPerUnit
 )

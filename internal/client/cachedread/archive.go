@@ -58,11 +58,11 @@ func (a *Archive) NewReader() *Reader {
 	return NewReader(a, claims)
 }
 
+// Done implements [Source].
+func (a *Archive) Done() <-chan struct{} { return a.Lifetime.Done() }
+
 // CheckFile implements [Source].
 func (a *Archive) CheckFile(ctx context.Context, file model.File) error {
-	if err := a.Lifetime.Err(); err != nil {
-		return err // No prefetch would start or end.
-	}
 	startedAt, maxWait := time.Now(), session.MaxCertificateWait
 	if unansweredAt := a.unansweredAt.Load(); unansweredAt != nil && startedAt.Sub(*unansweredAt) < unansweredPeriod && a.Freshness.IsMarked() {
 		maxWait = 0 // Otherwise an outage would delay every read of a cached block.

@@ -124,6 +124,8 @@ func (f *fetcher) loadSpan(ctx context.Context, file model.File, span content.Sp
 			case <-other.done:
 			case <-ctx.Done():
 				return context.Cause(ctx)
+			case <-f.source.Done(): // A prefetch may never start.
+				return context.Canceled
 			}
 			if other.err != nil && other.mask&^mask == 0 { // A wider one may have failed at a block that this read does not need.
 				return other.err

@@ -42,6 +42,8 @@ type Source interface {
 	ListAfter(ctx context.Context, tree Tree, path string, visit func(model.File) bool)
 	// StartBackground runs task in a goroutine, unless the source is closed, which cancels the task and waits for it.
 	StartBackground(task func(context.Context))
+	// Done is closed when the source is.
+	Done() <-chan struct{}
 }
 
 // Reader is safe for concurrent use. It keeps no state for an open file.

@@ -89,7 +89,10 @@ func (f writerToFunc) WriteTo(output io.Writer) (int64, error) { return f(output
 func (s *distantSource) ReadFiles(ctx context.Context, requests iter.Seq2[model.FileRequest, error]) error {
 	var reads sync.WaitGroup
 	defer reads.Wait()
-	for request := range requests {
+	for request, err := range requests {
+		if err != nil {
+			return err
+		}
 		if s.endsInBulk {
 			time.Sleep(s.roundTrip)
 			return model.ErrUnavailable
@@ -114,6 +117,8 @@ func (s *distantSource) ListAfter(_ context.Context, tree Tree, path string, vis
 		}
 	}
 }
+
+func (s *distantSource) Done() <-chan struct{} { return s.ctx.Done() }
 
 func (s *distantSource) StartBackground(task func(context.Context)) {
 	s.background.Go(func() { task(s.ctx) })

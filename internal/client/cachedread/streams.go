@@ -153,7 +153,8 @@ func (t *streamTracker) runStream(ctx context.Context, s *stream, first model.Fi
 	t.order.visitFilesAfter(ctx, first, func(file model.File) bool {
 		return file.Size == 0 || file.RetiredEpoch != 0 || t.visitFile(s, file, waitForRead)
 	}, waitForRead)
-	for isActive && waitForRead() { // Reads of its last files start no further stream.
+	for isActive { // Reads of its last files start no further stream.
+		waitForRead()
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

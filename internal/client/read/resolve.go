@@ -31,6 +31,8 @@ type lookup struct {
 	isRead bool
 	// isPinned means that the caller already has the file, and needs to know only whether it has been retired.
 	isPinned bool
+	// acceptsCached means that a live file under the checkpoint will do while a certificate covers that.
+	acceptsCached bool
 	// relayLifetime, if set, asks for the file's bytes too. It must end with the read.
 	relayLifetime context.Context
 	// onAnswer, if set, is called once, when the first query has ended.
@@ -92,7 +94,7 @@ func sendLookup(ctx context.Context, c *session.Client, request lookup) (*sessio
 		cached.IsFresh = true // No later epoch changes an absence from a past one.
 		return cached, nil
 	}
-	pending.Plan.Waits = request.isRead
+	pending.Plan.Waits, pending.AcceptsCachedFile = request.isRead, request.acceptsCached
 	if request.relayLifetime != nil {
 		c.PlanRelay(request.relayLifetime, &pending.Plan, request.target.String(), request.target.path)
 	}

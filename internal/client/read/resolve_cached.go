@@ -36,6 +36,7 @@ func ResolvePath(ctx context.Context, c *session.Client, path string, epoch uint
 // lack the same page, or a certificate, share one query, so a backlog of reads sends no backlog of lookups.
 func resolveWithCache(ctx context.Context, c *session.Client, request lookup) (resolution, error) {
 	startedAt := time.Now()
+	request.acceptsCached = true
 	for sharedCount := 0; ; sharedCount++ {
 		mode := c.Freshness.StartRead(startedAt)
 		key, isShared := session.CertificateKey, true

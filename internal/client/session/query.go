@@ -58,7 +58,9 @@ type PendingQuery struct {
 	isCovered bool
 	// acceptsBase means that an answer under base is as good as one under a later root.
 	acceptsBase bool
-	Plan        AskPlan
+	// AcceptsCachedFile means the same for a lookup that finds a live file, if a certificate covers base.
+	AcceptsCachedFile bool
+	Plan              AskPlan
 	// Nonce, if set, asks for the server's signed statement.
 	Nonce *protocol.Nonce
 }

@@ -44,25 +44,37 @@ func askSite(ctx context.Context, c *Client, pending *PendingQuery) *View {
 	if needsServer || (!isPinned && !query.Fresh && !pending.isCovered) {
 		return nil
 	}
-	target, hasWalk := &Server{Call: new(download.Call)}, len(query.Paths) > 0 || query.Scan != nil || query.Rows != nil
 	newest := &View{Header: pending.base.Header, IsFresh: pending.isCovered}
-	// The pages under the base answer a lookup in a past epoch, unless the caller has those and asks for later changes.
-	if isPast := query.AsOf != 0 && pending.Local == nil && !query.Fresh && !query.Newest; !isPinned && !isPast {
-		relayed := c.PrepareQuery(protocol.Query{Newest: true, Fresh: query.Fresh, Digest: query.Digest, WithMembership: query.WithMembership}, pending.base, nil)
-		relayed.isCovered = pending.isCovered
-		var err error
-		if newest, err = c.SendQuery(ctx, target, relayed); err != nil || !newest.IsFresh {
-			return nil
-		}
-		if !hasWalk {
-			return newest
+	// A caller that has the pages under the base asks for later changes.
+	mayUseBase := pending.Local == nil && !query.Fresh && !query.Newest && query.Digest == nil
+	if isPinned || (mayUseBase && query.AsOf != 0) {
+		return walkAtSite(ctx, c, pending, newest)
+	}
+	if mayUseBase && pending.AcceptsCachedFile {
+		if result := walkAtSite(ctx, c, pending, newest); result == nil || (result.HasReadableEntry() && result.FirstEntry().IsLive()) {
+			return result
 		}
 	}
+	relayed := c.PrepareQuery(protocol.Query{Newest: true, Fresh: query.Fresh, Digest: query.Digest, WithMembership: query.WithMembership}, pending.base, nil)
+	relayed.isCovered = pending.isCovered
+	newest, err := c.SendQuery(ctx, &Server{Call: new(download.Call)}, relayed)
+	switch {
+	case err != nil || !newest.IsFresh:
+		return nil
+	case query.Digest != nil:
+		return newest
+	}
+	return walkAtSite(ctx, c, pending, newest)
+}
+
+// walkAtSite returns the walk of pending under the header of newest, or nil.
+func walkAtSite(ctx context.Context, c *Client, pending *PendingQuery, newest *View) *View {
+	query := pending.query
 	walk := protocol.Query{Pinned: true, AsOf: query.AsOf, Paths: query.Paths, Scan: query.Scan, Rows: query.Rows}
 	pinned := c.PrepareQuery(walk, certificate.Checkpoint{Header: newest.Header}, pending.knownPages)
 	result := pinned.Local
 	if result == nil {
-		if result, _ = c.SendQuery(ctx, target, pinned); result == nil {
+		if result, _ = c.SendQuery(ctx, &Server{Call: new(download.Call)}, pinned); result == nil {
 			return nil
 		}
 	}

@@ -15,7 +15,8 @@ import (
 
 const (
 	// SpansRoute is followed by a list of [Span], and takes a GET. QueryRoute takes a POST of a query.
-	SpansRoute, QueryRoute = "/v1/site-spans/", "/v1/site-query"
+	SpansRoute = "/v1/site-spans/"
+	QueryRoute = "/v1/site-query"
 	// ArchiveParameter has the archive's ID in each request.
 	ArchiveParameter = "archive"
 	// maxSpanBytes cover a range of one piece's length at any offset.
