@@ -19,8 +19,9 @@ import (
 const (
 	// BlockBytes is the length of a block, unless it is the last of a write.
 	BlockBytes = content.GroupSize
-	// MinSizeBytes and MaxSizeBytes bound Config.SizeBytes.
+	// MinSizeBytes is the least Config.SizeBytes.
 	MinSizeBytes = 16 << 20
+	// MaxSizeBytes is the largest.
 	MaxSizeBytes = 16 << 40
 	// A new file has defaultSizeBytes, or the free space divided by freeSpaceDivisor if that is less.
 	defaultSizeBytes, freeSpaceDivisor = 10 << 30, 10

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// SpansRoute is followed by a list of [Span], and takes a GET. QueryRoute takes a POST of a query.
+	// SpansRoute is followed by a list of [Span], and takes a GET.
 	SpansRoute = "/v1/site-spans/"
+	// QueryRoute takes a POST of a query.
 	QueryRoute = "/v1/site-query"
 	// ArchiveParameter has the archive's ID in each request.
 	ArchiveParameter = "archive"
