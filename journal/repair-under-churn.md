@@ -45,3 +45,16 @@ Nobody relies on it then, since it was unverified itself. A test reproduces the 
 - The run with the wait met a load average above 1,000 on 32 cores. Up to 15 servers without a fault were unverified, against 7. It started 22 fifth copies
   of shards with 4 holders, and 271 copies of shards below 4. A run without the wait beside it, with another seed, had 40 unverified servers and started 15,285 repairs.
   These runs are not comparable, so the gain on real processes is not measured. They show that a starved machine makes servers unverified, and so starts repairs that the promise requires.
+
+## On real processes
+
+Three later runs had 60 servers in namespaces, 12,000 entries with about 84,000 copies, 1% of the reference rate, no cheat and no save. For 6 minutes a tenth of the servers was offline, for 2 minutes each.
+
+| Seed | Load average on 32 cores | Unverified without a fault | Emergency shards | Routine | Fetched | Claimed copies at the end |
+|---|---|---|---|---|---|---|
+| 7301 | 65 to 95 | 0 | 23 | 0 | 0.3 MB | 7.00 |
+| 7302 | Up to 860 | Up to 2 | 112 | 0 | 4.8 MB | 7.00 |
+| 7303 | Up to 860 | Up to 3 | 260 | 0 | 1.8 MB | 7.01 |
+
+The first run copied 33 objects, or 0.04% of the copies; its logs were not kept. In the others, 239 of 252 logged jobs began with a shard below 4 holders, which the promise requires, and 13 with one at 4.
+So churn moves almost no data, but not none: with a tenth offline, 0.27% of the shards are below 4 holders at any time.
