@@ -11,6 +11,7 @@ import (
 	"io"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/blockcache"
@@ -25,11 +26,16 @@ const (
 	maxWholeFileBytes = 256 << 10
 	// copyBufferBytes is the unit of a copy to a writer. It fits the L2 cache.
 	copyBufferBytes = 128 << 10
+	// Beyond maxCopyBufferCount copies at once, as to the slow clients of a gateway, the unit is one block.
+	maxCopyBufferCount = 256
 	// maxLoadCount bounds the fetches of one block into a cache that keeps losing it.
 	maxLoadCount = 3
 )
 
-var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
+var (
+	copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
+	copyCount   atomic.Int32
+)
 
 // Source is the archive. Its methods write only verified bytes.
 type Source interface {
@@ -124,7 +130,9 @@ func (c *rangeRead) copyRange() (byteCount int64, err error) {
 			partEnd := min(c.end, findPieceEnd(c.offset))
 			r.runs.recordRead(c.file, partRead{offset: c.offset, end: partEnd, rangeEnd: c.end, isFirst: isFirst, isToMemory: c.output == nil})
 			r.streams.recordRead(c.file, c.offset, partEnd)
-			err = c.copyPart(partEnd)
+			if err = c.copyPart(partEnd); isFirst && partEnd < c.end {
+				c.ctx = download.WithContinuation(c.ctx)
+			}
 		}
 	}
 	return c.offset - start, err
@@ -170,9 +178,16 @@ func (c *rangeRead) copyCached(end int64) (isHit bool, err error) {
 		c.offset, c.destination = c.offset+int64(count), c.destination[count:]
 		return count > 0, nil
 	}
-	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
-	defer copyBuffers.Put(buffer)
-	count := int64(c.reader.cache.ReadBlocks(key, buffer[:min(span.Length, copyBufferBytes)]))
+	var buffer []byte
+	defer copyCount.Add(-1)
+	if copyCount.Add(1) <= maxCopyBufferCount {
+		pooled := copyBuffers.Get().(*[copyBufferBytes]byte)
+		defer copyBuffers.Put(pooled)
+		buffer = pooled[:]
+	} else {
+		buffer = make([]byte, blockBytes)
+	}
+	count := int64(c.reader.cache.ReadBlocks(key, buffer[:min(span.Length, int64(len(buffer)))]))
 	if count > 0 {
 		_, err = c.Write(buffer[c.offset-span.Offset : min(count, end-span.Offset)])
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,6 +119,33 @@ func TestRetirementEndsAReadOfCachedBytes(t *testing.T) {
 			t.Errorf("empty read: err=%v, expected ErrRetired", err)
 		}
 	})
+}
+
+func TestStalledWritersBeyondALimitHoldOneBlockEach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newDistantSource(t, 1, 1<<20)
+		reader := source.newReader(blockcache.Config{})
+		var heldBytes atomic.Int64
+		var copies sync.WaitGroup
+		for range 4 * maxCopyBufferCount {
+			copies.Go(func() {
+				_, _ = reader.CopyRange(t.Context(), source.files[0], model.Range{}, stalledWriter{&heldBytes})
+			})
+			time.Sleep(time.Second)
+		}
+		if actual, expected := heldBytes.Load(), int64(maxCopyBufferCount*(copyBufferBytes+3*blockBytes)); actual != expected {
+			t.Errorf("heldBytes=%d, expected %d", actual, expected)
+		}
+		copies.Wait()
+	})
+}
+
+type stalledWriter struct{ heldBytes *atomic.Int64 }
+
+func (w stalledWriter) Write(data []byte) (int, error) {
+	w.heldBytes.Add(int64(len(data)))
+	time.Sleep(time.Hour)
+	return 0, io.ErrClosedPipe
 }
 
 type writerFunc func()
