@@ -40,13 +40,13 @@ An emergency does not, so a source that trickles can delay a sixth or seventh co
 
 The last four rows are alternating runs of `benchmarks/data-sets.sh --cases publish --replication-timeout 12s` with three seeds. Both sides had [secondary copies](secondary-copies.md).
 The load average was 120 to 340 on 32 cores, so they show no change of the time to the exit. The full sizes, `chunks` and an idle machine were not measured.
-The limit is the slowest holder's link: 1 GiB takes 172 s at 50 Mbit/s, and about one shard in six has such a holder.
+The limit is the slowest holder's link: 1 GiB takes 172 s at 50 Mbit/s, and about one shard in five has such a holder.
 
 ### Jobs waited for each other
 
 With seven offers, `TestUploadOutlastsKilledRelaysHoldersAndPublisher` failed in 3 of 5 runs. I first blamed the concurrent pieces of a capped holder, which complete together.
 Sampling the temporary files showed five holders at one offset for 15 s instead. After the feeder's death the publisher promoted an arbitrary holder, and the others tried
-their five remaining sources in turn, for 3 s each. Now the jobs and the publisher use one order of successors, and equal holders form a binary tree instead of a chain of six. The unchanged test then passed 8 of 8 runs.
+their five remaining sources in turn, for 3 s each. Now the jobs and the publisher use one order of successors, and equal holders form a binary tree instead of a chain of six. The test then passed 8 of 8 runs. All but the first of these runs logged the offsets, and waited 25 s instead of 5 minutes.
 
 ### Relaying small batches too
 
