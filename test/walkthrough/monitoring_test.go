@@ -19,11 +19,14 @@ func newSoleServer(t *testing.T) *machine {
 	return m
 }
 
-func TestStateHookReportsAnUnmountAndTheReturn(t *testing.T) {
+func TestHooksReportAnUnmountAndTheReturn(t *testing.T) {
 	t.Parallel()
 	m := newSoleServer(t)
 	hook := m.writeFile("hook", "#!/bin/sh\necho \"$MIRRORMESH_PREVIOUS_STATE>$MIRRORMESH_STATE: $MIRRORMESH_REASON\" >> events\n")
-	m.editConfig(func(settings *config.Config) { settings.StateHook, settings.LogFormat = hook, "json" })
+	eventHook := m.writeFile("event-hook", "#!/bin/sh\necho \"$MIRRORMESH_EVENT: $MIRRORMESH_EVENT_TEXT\" >> history\n")
+	m.editConfig(func(settings *config.Config) {
+		settings.StateHook, settings.EventHook, settings.LogFormat = hook, eventHook, "json"
+	})
 	m.startServer()
 	m.waitUntil("grep '>verified' events")
 	m.runScript("mv etc/data unmounted")
@@ -35,6 +38,8 @@ func TestStateHookReportsAnUnmountAndTheReturn(t *testing.T) {
 	m.waitUntil("grep '^>stopped: .*data directory is missing' events")
 	m.runScript("test ! -e etc/data && mv unmounted etc/data")
 	m.waitUntil("tail -n 1 events | grep '>verified'")
+	m.waitUntil("grep '^observer_stopped: The observing servers stopped' history")
+	m.runScript("mirrormesh --archive etc/archive.json events", "observer_stopped")
 	m.runScript(`if grep -v '^{"time":' server.log; then exit 1; fi`)
 }
 

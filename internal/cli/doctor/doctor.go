@@ -91,8 +91,10 @@ func checkFiles(settings config.Config) Result {
 			return newResult("files", Failed, "%v. Mount the disk, or create the directory if the disk is new.", err)
 		}
 	}
-	if _, err := exec.LookPath(settings.StateHook); settings.StateHook != "" && err != nil {
-		return newResult("files", Warning, "state_hook cannot run: %v. It is the path of one program, without arguments.", err)
+	for _, hook := range [][2]string{{"state_hook", settings.StateHook}, {"event_hook", settings.EventHook}} {
+		if _, err := exec.LookPath(hook[1]); hook[1] != "" && err != nil {
+			return newResult("files", Warning, "%s cannot run: %v. It is the path of one program, without arguments.", hook[0], err)
+		}
 	}
 	if info, err := os.Stat(settings.KeyFile); err == nil && info.Mode().Perm()&0o007 != 0 {
 		return newResult("files", Warning, "Every user can read %s. Run chmod o= on it.", settings.KeyFile)

@@ -65,7 +65,7 @@ func readTarget(ctx context.Context, c *session.Client, target target, options m
 		}
 	}
 	if options.Epoch == 0 && options.Range == (model.Range{}) {
-		request.relayLifetime = ctx
+		request.relayLifetime = download.WithRelayCounting(ctx)
 	}
 	resolved, err := resolveWithCache(ctx, c, request)
 	if err != nil {

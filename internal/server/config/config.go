@@ -26,6 +26,7 @@ type Config struct {
 	LogLevel      string  `toml:"log_level" comment:"debug, info, warn or error."`
 	LogFormat     string  `toml:"log_format" comment:"text or json."`
 	StateHook     string  `toml:"state_hook" comment:"A program to run when this server's state changes, with MIRRORMESH_STATE, _REASON and _REMEDY set."`
+	EventHook     string  `toml:"event_hook,omitempty" comment:"A program to run for each event of the archive, with MIRRORMESH_EVENT and MIRRORMESH_EVENT_TEXT set."`
 	Public        Public  `toml:"public" comment:"The listener for readers and publishers."`
 	Peer          Peer    `toml:"peer" comment:"The listener for other servers. It uses mutual TLS, so it cannot be behind an HTTP proxy."`
 	Admin         Admin   `toml:"admin" comment:"Metrics, health checks, profiles and local commands. Only local commands are authenticated."`
@@ -123,7 +124,7 @@ func parseConfig(data []byte, directory string) (Config, error) {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&config); err != nil {
 		return Config{}, describeDecodeError(err)
 	}
-	paths := []*string{&config.ArchiveFile, &config.KeyFile, &config.DataDirectory, &config.StateHook, &config.Public.CertificateFile, &config.Public.KeyFile}
+	paths := []*string{&config.ArchiveFile, &config.KeyFile, &config.DataDirectory, &config.StateHook, &config.EventHook, &config.Public.CertificateFile, &config.Public.KeyFile}
 	for _, list := range config.Storage.listDirectoryKeys() {
 		for index := range list {
 			paths = append(paths, &list[index])

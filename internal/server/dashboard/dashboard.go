@@ -24,6 +24,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -32,6 +33,9 @@ import (
 
 // maxRenderCount bounds concurrent renders, so that page views cannot starve reads and audits.
 const maxRenderCount = 4
+
+// The pages of these patterns show the history.
+const eventsPattern, mirrorPattern = "GET /dashboard/events", "GET /dashboard/mirror"
 
 //go:embed templates
 var assets embed.FS
@@ -50,6 +54,8 @@ type Config struct {
 	CheckFreshness func(context.Context) protocol.Freshness
 	// RepairStatus lists more shards at risk than Status does.
 	RepairStatus func() protocol.RepairReport
+	// FetchHistory may wait for other servers.
+	FetchHistory func() *history.View
 	Logger       *slog.Logger
 }
 
@@ -75,6 +81,7 @@ type page struct {
 
 	snapshot *audit.Snapshot
 	resolver *audit.Resolver
+	history  *history.View
 }
 
 type dashboard struct {
@@ -100,7 +107,8 @@ func Register(routes *http.ServeMux, config Config) error {
 	}
 	routes.Handle("GET /dashboard/risk", d.handlePage(d.buildRisk))
 	routes.Handle("GET /dashboard/changes", d.handlePage(d.buildChanges))
-	routes.Handle("GET /dashboard/mirror", d.handlePage(d.buildMirror))
+	routes.Handle(eventsPattern, d.handlePage(buildEvents))
+	routes.Handle(mirrorPattern, d.handlePage(d.buildMirror))
 	routes.Handle("GET /dashboard/mirrors", d.handlePage(d.buildMirrors))
 	routes.Handle("GET /dashboard/exclusions", d.handlePage(d.buildExclusions))
 	routes.Handle("GET /dashboard/files", d.handlePage(d.buildFiles))
@@ -129,10 +137,15 @@ func (d *dashboard) newPage(target *url.URL, status protocol.StatusReport) *page
 func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		freshness := d.config.CheckFreshness(request.Context())
+		var view *history.View
+		if request.Pattern == eventsPattern || request.Pattern == mirrorPattern {
+			view = d.config.FetchHistory() // It waits without a render slot.
+		}
 		d.respond(writer, request, webpage.HTMLType, func() (int, []byte, error) {
 			status, err := d.config.Status()
 			status.Freshness = freshness
 			current, statusCode := d.newPage(request.URL, status), http.StatusOK
+			current.history = view
 			ctx, cancel := context.WithTimeout(request.Context(), 2*audit.QueryWaitLimit)
 			defer cancel()
 			current.resolver = audit.NewResolver(ctx, current.snapshot, audit.QueryWaitLimit)

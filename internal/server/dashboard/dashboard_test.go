@@ -36,6 +36,8 @@ var pages = []struct {
 }{
 	{"overview", pathPrefix + "/", http.StatusOK, "122 files are at risk."},
 	{"risk", pathPrefix + "/dashboard/risk", http.StatusOK, "surveys/results.csv"},
+	{"events", pathPrefix + "/dashboard/events", http.StatusOK, "7,044 files were at risk."},
+	{"all-events", pathPrefix + "/dashboard/events?mirrors=true", http.StatusOK, "became unverified (offline)"},
 	{"changes", pathPrefix + "/dashboard/changes", http.StatusOK, "added"},
 	{"verified-mirror", formatMirrorPage(0), http.StatusOK, "Verified: readers are sent"},
 	{"excluded-mirror", formatMirrorPage(excludedIndex), http.StatusOK, "for two different headers"},

@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
@@ -41,6 +42,7 @@ type fixture struct {
 	// confirmLedger is Config.ConfirmLedger.
 	confirmLedger func() error
 	freshness     protocol.Freshness
+	view          *history.View
 }
 
 func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
@@ -49,7 +51,7 @@ func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
 	f.ledger.Publish(map[string][]byte{hostilePath: []byte("hostile"), "surveys/results.csv": []byte("a,b"), "withdrawn": nil})
 	f.ledger.Retire(hostileText, "withdrawn")
 	snapshot, archiveID := buildSnapshot(archive.Genesis), archive.Genesis.ArchiveID()
-	f.snapshot = snapshot
+	f.snapshot, f.view = snapshot, buildView(snapshot, 1)
 	f.status = protocol.StatusReport{
 		Archive: "Open Climate Data " + hostileText, ArchiveID: archiveID, OperatorCount: operatorCount,
 		Server:       protocol.ServerReport{Name: hostileText, Operator: hostileText, State: "verified"},
@@ -80,6 +82,7 @@ func newFixture(t testing.TB, operatorCount, serverCount int) *fixture {
 		ConfirmLedger:  func(context.Context) error { return f.confirmLedger() },
 		CheckFreshness: func(context.Context) protocol.Freshness { return f.freshness },
 		RepairStatus:   func() protocol.RepairReport { return f.status.Repair },
+		FetchHistory:   func() *history.View { return f.view },
 		Snapshot:       func() *audit.Snapshot { return snapshot },
 		Evidence:       func(signing.PublicKey) (evidence.Evidence, bool) { return doubleVote, true },
 	}); err != nil {

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -20,6 +21,9 @@ type mirrorDetail struct {
 	Since time.Time
 	// Explanation and the evidence's URLs are empty unless this server holds valid evidence.
 	Explanation, EvidenceLink, EvidenceURL string
+	// These are set only on the mirror's own page.
+	Availability availability
+	Events       []report.Event
 }
 
 func (d *dashboard) newMirrorDetail(current *page, status *audit.ServerStatus) mirrorDetail {
@@ -47,6 +51,8 @@ func (d *dashboard) buildMirror(current *page, query url.Values) error {
 		return pageError{fmt.Errorf("the archive has no mirror with id=%s", key), http.StatusNotFound}
 	}
 	detail := d.newMirrorDetail(current, status)
+	detail.Availability = measureAvailability(current.history.BuildTimeline(key), current.Now)
+	detail.Events, _ = selectEvents(current.history, 0, maxMirrorEventCount, func(event report.Event) bool { return event.Server.ID == key })
 	current.Template, current.Title, current.Data = "mirror", detail.Name, detail
 	return nil
 }

@@ -54,7 +54,7 @@ func (d *dashboard) buildOverview(current *page, _ url.Values) error {
 	for len(counts) > repair.HolderTarget+1 && counts[len(counts)-1] == 0 {
 		counts = counts[:len(counts)-1]
 	}
-	risk, err := d.listFilesAtRisk(current, repair, maxOverviewRiskCount)
+	risk, err := d.listFilesAtRisk(current, repair, 0, maxOverviewRiskCount)
 	consensus, incidentCount := current.Status.Consensus, max(repair.Incident.PeakFileCount, repair.AtRiskFileCount)
 	data := overview{
 		Risk: risk, RecoveredCount: incidentCount - repair.AtRiskFileCount, IncidentCount: incidentCount,

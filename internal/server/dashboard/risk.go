@@ -9,8 +9,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
+
+// riskPageSize bounds the distinct files of a page, and their duplicates.
+const riskPageSize = 500
 
 // maxDuplicateScanDuration keeps a page that refreshes itself within the budget of scans.
 const maxDuplicateScanDuration = time.Second
@@ -31,7 +33,7 @@ type riskRow struct {
 	id content.ID
 }
 
-// riskList names files at risk, fewest holders first, and counts those that it omits.
+// riskList names files at risk, fewest holders first, and counts those that follow.
 type riskList struct {
 	Rows         []riskRow
 	OmittedCount int64
@@ -40,23 +42,29 @@ type riskList struct {
 	NextFrom          string
 }
 
-func (d *dashboard) listFilesAtRisk(current *page, report protocol.RepairReport, limit int) (list riskList, err error) {
+// listFilesAtRisk returns up to limit files from the one with firstIndex on.
+func (d *dashboard) listFilesAtRisk(current *page, report protocol.RepairReport, firstIndex, limit int) (list riskList, err error) {
+	// These are relative to the first file of each shard in turn.
+	start, end := int64(firstIndex), int64(firstIndex+limit)
 	for _, shard := range report.Shards {
-		if len(list.Rows) == limit {
+		if end <= 0 {
 			break
 		}
-		records, err := api.ListObjectsAtRisk(d.config.Ledger, current.resolver, shard, report.SafeHolderCount, limit-len(list.Rows))
-		if err != nil {
-			return list, err
+		if start < shard.FileCount {
+			records, err := api.ListObjectsAtRisk(d.config.Ledger, current.resolver, shard, report.SafeHolderCount, int(min(end, shard.FileCount)))
+			if err != nil {
+				return list, err
+			}
+			for _, record := range records[min(max(0, start), int64(len(records))):] {
+				list.Rows = append(list.Rows, riskRow{
+					riskVersion: riskVersion{record.Path, record.VersionEpoch}, id: record.Object.ID,
+					holderTotal: countHolders(current, record.Object.ID, record.AddedEpoch),
+				})
+			}
 		}
-		for _, record := range records {
-			list.Rows = append(list.Rows, riskRow{
-				riskVersion: riskVersion{record.Path, record.VersionEpoch}, id: record.Object.ID,
-				holderTotal: countHolders(current, record.Object.ID, record.AddedEpoch),
-			})
-		}
+		start, end = start-shard.FileCount, end-shard.FileCount
 	}
-	list.OmittedCount = max(0, report.AtRiskFileCount-int64(len(list.Rows)))
+	list.OmittedCount = max(0, report.AtRiskFileCount-int64(firstIndex+len(list.Rows)))
 	return list, nil
 }
 
@@ -67,7 +75,7 @@ func (l *riskList) addDuplicates(tree manifest.Tree, from string, deadline time.
 		rowsByID[l.Rows[index].id] = &l.Rows[index]
 	}
 	return tree.Scan("", manifest.Key{Path: from}, func(entry manifest.Entry) bool {
-		if previousPath != "" && entry.Path != previousPath && (duplicateCount >= repair.MaxListedRiskCount || time.Now().After(deadline)) {
+		if previousPath != "" && entry.Path != previousPath && (duplicateCount >= riskPageSize || time.Now().After(deadline)) {
 			l.HasUnscannedPaths, l.NextFrom = true, entry.Path
 			return false
 		}
@@ -86,7 +94,12 @@ func (l *riskList) addDuplicates(tree manifest.Tree, from string, deadline time.
 
 func (d *dashboard) buildRisk(current *page, query url.Values) error {
 	current.Status.Repair = d.config.RepairStatus()
-	list, err := d.listFilesAtRisk(current, current.Status.Repair, repair.MaxListedRiskCount)
+	pages, err := parsePage(query)
+	if err != nil {
+		return err
+	}
+	list, err := d.listFilesAtRisk(current, current.Status.Repair, (pages.Number-1)*riskPageSize, riskPageSize)
+	pages.setItemCount(current.Status.Repair.AtRiskFileCount, riskPageSize)
 	if err == nil && len(list.Rows) > 0 {
 		err = d.scans.runScan(func(start time.Time) error {
 			return list.addDuplicates(d.getUncachedTree(), query.Get("from"), start.Add(maxDuplicateScanDuration))
@@ -95,6 +108,9 @@ func (d *dashboard) buildRisk(current *page, query url.Values) error {
 	if errors.Is(err, errBusy) {
 		list.HasUnscannedPaths, list.NextFrom, err = true, query.Get("from"), nil
 	}
-	current.Template, current.Title, current.Data = "risk", "Files at risk", struct{ Risk riskList }{list}
+	current.Template, current.Title, current.Data = "risk", "Files at risk", struct {
+		Risk  riskList
+		Pages pagination
+	}{list, pages}
 	return err
 }

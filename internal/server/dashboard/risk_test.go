@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 )
@@ -16,8 +17,8 @@ func TestOldVersionAtRiskLinksToThatVersion(t *testing.T) {
 	}
 }
 
-func TestRiskPageListsUpToItsLimit(t *testing.T) {
-	for fileCount, expected := range map[int]int{137: 137, 510: 500} {
+func TestRiskPagesListEveryFileOnce(t *testing.T) {
+	for _, fileCount := range []int{137, riskPageSize, 2*riskPageSize + 10} {
 		f := newFixture(t, 9, 9)
 		f.publishDirectory(fileCount)
 		var contents [][]byte
@@ -25,9 +26,17 @@ func TestRiskPageListsUpToItsLimit(t *testing.T) {
 			contents = append(contents, fmt.Append(nil, index))
 		}
 		f.status.Repair.Shards, f.status.Repair.AtRiskFileCount = f.reportShards(contents...), int64(fileCount)
-		if actual := strings.Count(f.fetchAllPages(t, riskPage), "<li>"); actual != expected {
-			t.Errorf("fileCount=%d: rowCount = %d, expected %d", fileCount, actual, expected)
+		if actual, expected := strings.Count(f.fetchPage(t, riskPage, http.StatusOK), "<li>"), min(fileCount, riskPageSize); actual != expected {
+			t.Errorf("fileCount=%d: the first page has rowCount=%d, expected %d", fileCount, actual, expected)
 		}
+		bodies := f.fetchAllPages(t, riskPage)
+		for index := range fileCount {
+			if actual := strings.Count(bodies, fmt.Sprintf("<bdi>large/%06d<", index)); actual != 1 {
+				t.Fatalf("fileCount=%d: index=%d is listed %d times", fileCount, index, actual)
+			}
+		}
+		f.checkPage(t, riskPage+"?page=9", "Previous page")
+		f.fetchPage(t, riskPage+"?page=0", http.StatusBadRequest)
 	}
 }
 

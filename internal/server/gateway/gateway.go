@@ -96,7 +96,7 @@ func New(config Config) (*Gateway, error) {
 	spills.TrimCache = reader.Cache().Trim
 	replica, _ := config.Catalog.(lookup.Replica)
 	g := &Gateway{Connections: limits.NewTable(spills), Reader: reader, Objects: &objects.Handler{
-		Replica: replica, Reader: reader, Local: config.Local, Tokens: config.Tokens, ServerID: config.ServerID, Memory: config.Memory, Fallback: config.Fallback,
+		Replica: replica, Reader: reader, Local: config.Local, Tokens: config.Tokens, ServerID: config.ServerID, Memory: config.Memory, Fallback: config.Fallback, Usage: config.Usage,
 	}}
 	files := plain.NewFiles(plain.Config{
 		Catalog: config.Catalog, Replica: replica, Reader: reader, ServerID: config.ServerID, HasHTTPSURL: httpwire.IsHTTPS(config.PublicURL), Redirects: config.Redirects,

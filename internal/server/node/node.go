@@ -28,6 +28,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/events"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/volume"
 )
@@ -65,6 +66,7 @@ type node struct {
 	key         signing.PrivateKey
 	logger      *slog.Logger
 	hook        *stateHook
+	eventHook   *events.Hook
 	// publicTLS is that of the last start of the services. Only supervise uses it.
 	publicTLS publictls.Source
 	// observerURLs are the public URLs of the other servers when this process was superseded. Only supervise uses it.
@@ -95,6 +97,7 @@ func Run(ctx context.Context, configPath string, options Options) error {
 	group.Go(func() error { return serveAdmin(ctx) })
 	group.Go(func() error { return n.supervise(ctx) })
 	group.Go(func() error { return n.hook.run(ctx) })
+	group.Go(func() error { return n.eventHook.Run(ctx) })
 	_, _ = daemon.SdNotify(false, daemon.SdNotifyReady) // Without systemd there is nobody to notify.
 	for {
 		select {
@@ -144,6 +147,9 @@ func newNode(configPath string, options Options) (n *node, err error) {
 	}
 	n.abandoned = &abandonedLedgers{directory: n.getLedgerDirectory(), genesis: n.archive.Genesis, options: n.getLedgerOptions(), logger: n.logger}
 	n.hook = newStateHook(n.config.StateHook, n.logger)
+	n.eventHook = events.NewHook(func(ctx context.Context, environment ...string) {
+		runHook(ctx, n.logger, "event_hook", n.config.EventHook, environment...)
+	}, n.logger)
 	n.reloaded.Store(&n.config)
 	n.setStopCause(errors.New("the server is starting"))
 	return n, nil

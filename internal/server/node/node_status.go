@@ -120,16 +120,20 @@ func (h *stateHook) run(ctx context.Context) error {
 
 func (h *stateHook) announce(ctx context.Context, previousState string, nodeStatus Status) {
 	h.logger.Info("this server's state changed", "state", nodeStatus.State, "reason", nodeStatus.Reason, "remedy", nodeStatus.Remedy)
-	if h.program == "" {
+	runHook(ctx, h.logger, "state_hook", h.program, "MIRRORMESH_STATE="+nodeStatus.State, "MIRRORMESH_PREVIOUS_STATE="+previousState,
+		"MIRRORMESH_REASON="+nodeStatus.Reason, "MIRRORMESH_REMEDY="+nodeStatus.Remedy)
+}
+
+// runHook runs program, the value of the configuration's key, unless it is empty.
+func runHook(ctx context.Context, logger *slog.Logger, key, program string, environment ...string) {
+	if program == "" {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, h.program)
-	command.Stderr = os.Stderr
-	command.Env = append(os.Environ(), "MIRRORMESH_STATE="+nodeStatus.State, "MIRRORMESH_PREVIOUS_STATE="+previousState,
-		"MIRRORMESH_REASON="+nodeStatus.Reason, "MIRRORMESH_REMEDY="+nodeStatus.Remedy)
+	command := exec.CommandContext(ctx, program)
+	command.Stderr, command.Env = os.Stderr, append(os.Environ(), environment...)
 	if err := command.Run(); err != nil {
-		h.logger.Warn("state_hook failed", "program", h.program, "error", err)
+		logger.Warn(key+" failed", "program", program, "error", err)
 	}
 }

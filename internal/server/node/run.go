@@ -79,7 +79,9 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	var running sync.WaitGroup
 	for name, run := range map[string]func(context.Context) error{
 		"transport": s.transport.Run, "gossip": s.Gossip.Run, "catchup": s.Catchup.Run, "voter": s.Voter.Run, "certifier": s.Certifier.Run,
-		"holdings": s.Holdings.Run, "auditor": s.Auditor.Run, "repairer": s.runRepairer, "uploads": s.uploads.Run, "pages": s.pages.Run,
+		"holdings": s.Holdings.Run, "auditor": s.Auditor.Run, "repairer": runWhenReady(s, s.Repairer.Run), "uploads": s.uploads.Run, "pages": s.pages.Run,
+		"events": runWhenReady(s, s.events.Run), "metering": runWhenReady(s, s.meter.Run),
+		"history":  func(ctx context.Context) error { return retryHistoryDirectory(ctx, n.config.DataDirectory) },
 		"gateway":  func(ctx context.Context) error { return s.gateway.Serve(ctx, publicListener) },
 		"policy":   func(ctx context.Context) error { return n.watchPolicy(ctx, s) },
 		"backup":   func(ctx context.Context) error { return n.maintainBackup(ctx, s) },
@@ -145,13 +147,15 @@ func openListener(ctx context.Context, key, address string) (net.Listener, error
 	return listener, nil
 }
 
-// runRepairer waits for the newest epoch: repairs of an old one would fetch the wrong files.
-func (s *Services) runRepairer(ctx context.Context) error {
-	select {
-	case <-s.Catchup.Ready():
-		return s.Repairer.Run(ctx)
-	case <-ctx.Done():
-		return nil
+// runWhenReady delays run until the server has the newest epoch. Repairs of an old one would fetch the wrong files.
+func runWhenReady(s *Services, run func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		select {
+		case <-s.Catchup.Ready():
+			return run(ctx)
+		case <-ctx.Done():
+			return nil
+		}
 	}
 }
 

@@ -36,10 +36,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/dashboard"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/datasets"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/events"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/objects"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/metering"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/publictls"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
@@ -72,6 +74,8 @@ type Services struct {
 	catalog    *catalog.Ledger
 	gateway    *gateway.Gateway
 	pages      *datasets.Site
+	events     *events.Recorder
+	meter      *metering.Meter
 	bandwidth  *bandwidth.Limiter
 	metrics    *prometheus.Registry
 	publicTLS  publictls.Source
@@ -176,6 +180,9 @@ func (n *node) buildStorage(s *Services) (err error) {
 	}
 	s.downloader = download.New(download.Options{
 		IsBlocked: s.transport.IsBlocked, AuditKey: &n.key, ArchiveID: s.ArchiveID, Parallelism: 8, Guard: n.guard,
+		OnAuditRead: func(mirror download.Mirror, id content.ID, path string, span content.Span) {
+			metering.SendAuditRead(s.Network, mirror.ID, id, path, span)
+		},
 		OnWrongBytes: func(mirror download.Mirror, object content.Object, offset int64) {
 			s.Auditor.ReportWrongBytes(mirror.ID, object, offset)
 		},
@@ -270,9 +277,11 @@ func (n *node) buildGateway(s *Services) (err error) {
 	routes.Handle("POST "+challenge.Route, s.Auditor)
 	routes.Handle("POST "+attestation.PageRoute, s.Auditor.Pages)
 	routes.Handle(apiPattern, apiHandler)
+	s.catalog = &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Freshness: s.Certifier, Directory: apiHandler}
+	viewer := buildHistory(n, s, routes, apiHandler.BuildStatus)
 	if err := dashboard.Register(routes, dashboard.Config{
 		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot, Evidence: s.Gossip.Evidence,
-		ConfirmLedger: apiHandler.ConfirmLedger, CheckFreshness: apiHandler.CheckFreshness, RepairStatus: s.Repairer.Status, Logger: n.logger,
+		ConfirmLedger: apiHandler.ConfirmLedger, CheckFreshness: apiHandler.CheckFreshness, RepairStatus: s.Repairer.Status, FetchHistory: viewer.FetchView, Logger: n.logger,
 	}); err != nil {
 		return err
 	}
@@ -280,7 +289,6 @@ func (n *node) buildGateway(s *Services) (err error) {
 	if err != nil {
 		return err
 	}
-	s.catalog = &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Freshness: s.Certifier, Directory: apiHandler}
 	s.bandwidth = bandwidth.New(bandwidth.Config{
 		BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
 		LinkMbit: func() int { return findLinkMbit(s.Ledger.Current().Members, n.key.Public()) }, ProbeDelay: s.transport.ProbeDelay,
@@ -293,7 +301,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 				Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
 				GetSpareBytes: s.Holdings.SpareBytes, HasSpareInodes: s.Holdings.HasSpareInodes,
 			},
-			Inbound: s.inbound, Deliveries: s.Auditor.Deliveries(), Logger: n.logger, Metrics: s.metrics,
+			Inbound: s.inbound, Deliveries: s.Auditor.Deliveries(), Usage: s.meter.Record, Logger: n.logger, Metrics: s.metrics,
 		},
 		PublicURL: n.config.Public.URL, Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, TrustedProxies: trustedProxies,
 		Redirects: plain.Redirects{RedirectAtCap: n.config.Public.RedirectAtCap, IsClaimant: func(server signing.PublicKey, id content.ID) bool {

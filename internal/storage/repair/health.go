@@ -10,9 +10,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// MaxListedRiskCount bounds a list of files at risk, and so the shards that are reported for one.
-const MaxListedRiskCount = 500
-
 // Health describes the whole archive as one server sees it.
 type Health struct {
 	// IsStarting means that the server still waits for verdicts, so that holder counts may be too low.

@@ -20,7 +20,7 @@ func (t *incidentTracker) observeHealth(snapshot *audit.Snapshot, policy *member
 	if t.isIsolated {
 		t.reconnectedAt = snapshot.Time
 	}
-	t.isIsolated = isIsolated(snapshot, policy)
+	t.isIsolated = IsIsolated(snapshot, policy)
 	isUnreliable := t.isIsolated || snapshot.Time.Sub(t.reconnectedAt) < policy.PassLifetime
 	switch {
 	case !isUnreliable:
@@ -30,9 +30,9 @@ func (t *incidentTracker) observeHealth(snapshot *audit.Snapshot, policy *member
 	}
 }
 
-// isIsolated reports whether the attestations of more than half of the operators are overdue. That
+// IsIsolated reports whether the attestations of more than half of the operators are overdue. That
 // shows a partition before it has made any server unverified.
-func isIsolated(snapshot *audit.Snapshot, policy *membership.Policy) bool {
+func IsIsolated(snapshot *audit.Snapshot, policy *membership.Policy) bool {
 	isHeard := map[int]bool{}
 	for _, server := range snapshot.Servers {
 		if snapshot.Time.Sub(server.AttestedAt) < policy.AttestationInterval*4/3 {

@@ -94,7 +94,7 @@ func (s *Service) Status() protocol.RepairReport {
 		}
 	}
 	report.LacksOperators = audit.CountOperators(verified) < report.SafeHolderCount
-	for _, shard := range health.AtRiskShards[:min(len(health.AtRiskShards), repair.MaxListedRiskCount)] {
+	for _, shard := range health.AtRiskShards {
 		report.Shards = append(report.Shards, protocol.ShardReport{
 			Shard: shard.Shard, HolderCount: shard.HolderCount, FileCount: shard.FileCount, RepairerCount: repairerCounts[shard.Shard],
 		})

@@ -10,7 +10,7 @@ import (
 
 func TestStatusHasTheShardsForAWholeListOfFilesAtRisk(t *testing.T) {
 	f := openFixture(t, membershiptest.New(4, 4), 0, 0)
-	for shardCount, expected := range map[int]int{137: 137, 510: 500} {
+	for shardCount, expected := range map[int]int{137: 137, 510: 510} {
 		// The fixture has too few shards, so a recent measurement stands in for the planner.
 		f.health = healthCache{measuredAt: time.Now().Add(time.Hour)}
 		f.health.AtRiskShards = make([]repair.ShardHealth, shardCount)

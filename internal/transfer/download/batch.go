@@ -18,11 +18,12 @@ const batchReportBytes = 4 * content.GroupSize
 
 // batchResponse receives and verifies one mirror's response to a BatchQuery.
 type batchResponse struct {
-	queue *Queue
-	call  *Call
-	parts []*queuedPart
-	query BatchQuery
-	body  io.Reader
+	queue   *Queue
+	call    *Call
+	parts   []*queuedPart
+	query   BatchQuery
+	request claimingRequest
+	body    io.Reader
 	// unreportedBytes have been read. verifiedBytes is the size of the verified spans.
 	unreportedBytes, verifiedBytes int64
 	// onProgress is that of the current part. It is called for each group of uncountedBytes.
@@ -44,12 +45,15 @@ func (q *Queue) sendBatch(ctx context.Context, call *Call, parts []*queuedPart) 
 	b := &batchResponse{queue: q, call: call, parts: parts, query: BatchQuery{ReadBytes: call.attempt.ReadBytes, MaxWait: call.attempt.MaxWait}}
 	for _, part := range parts {
 		b.query.Spans = append(b.query.Spans, ObjectSpan{part.Owner.read.Object, part.Owner.span})
+		b.request.claims = append(b.request.claims, &part.Owner.count)
 	}
 	if options := &q.downloader.options; parts[0].Owner.read.IsRepair && options.AuditKey != nil {
 		b.query.MaxWait = 0
 		b.query.Token = b.query.DescribeForToken().SignToken(PurposeRepair, *options.AuditKey, options.ArchiveID, call.Mirror.ID)
 	}
-	err := call.get(ctx, &b.query, b.readResponse)
+	b.request.outgoingRequest = &b.query
+	err := call.get(ctx, &b.request, b.readResponse)
+	b.request.releaseIfUnserved(err)
 	result := classifyError(err)
 	if refusal, ok := errors.AsType[*StatusError](err); ok && result.Outcome == schedule.Failed && refusal.Status < http.StatusInternalServerError {
 		result.Outcome = schedule.Absent // A proxy may refuse the long URL, and pass the request for each object.
@@ -70,6 +74,7 @@ func (b *batchResponse) readResponse(header responseHeader, body io.Reader) erro
 	}
 	for index, part := range b.parts {
 		if binary.BigEndian.Uint16(statuses[BatchStatusSize*index:]) != http.StatusOK {
+			b.request.release(index)
 			continue
 		}
 		b.onProgress = part.Owner.read.OnProgress

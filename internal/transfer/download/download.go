@@ -44,6 +44,8 @@ type Options struct {
 	// OnWrongBytes is called when a mirror's bytes at or after offset fail
 	// verification. It must not block.
 	OnWrongBytes func(mirror Mirror, object content.Object, offset int64)
+	// OnAuditRead, if set, is called when mirror has counted a request of [Downloader.Probe] as a reader's. path is empty for one by hash.
+	OnAuditRead func(mirror Mirror, id content.ID, path string, span content.Span)
 	// AuditKey, a server's own key, signs the tokens of audits and repairs for ArchiveID.
 	AuditKey  *signing.PrivateKey
 	ArchiveID signing.Hash

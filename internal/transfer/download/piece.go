@@ -20,6 +20,7 @@ type piece struct {
 	writtenEnd int64
 	// reportedEnd is the offset up to which Request.OnProgress has been called.
 	reportedEnd int64
+	count       countClaim
 
 	// The Downloader's mutex guards these while fetch runs.
 	responses       []*spanResponse
@@ -29,7 +30,12 @@ type piece struct {
 func (r *read) newPiece(offset int64) *piece {
 	end := min(r.Offset+r.Length, (offset/PieceSize+1)*PieceSize)
 	span := content.AlignSpan(r.Object.Size, offset, end-offset)
-	return &piece{read: r, span: span, writtenEnd: span.Offset}
+	p := &piece{read: r, span: span, writtenEnd: span.Offset}
+	// A server reads only for itself, and a relay has been counted with its lookup.
+	if r.downloader.options.AuditKey != nil || r.Relay != nil && span.Length == r.Object.Size {
+		p.count.holder.Store(unavailableClaim)
+	}
+	return p
 }
 
 // fetch returns nil once all bytes are verified. The caller releases p, after an error too.
@@ -87,7 +93,9 @@ func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
 	if relay := p.read.Relay; relay.claimFor(call.Mirror, &response.query) {
 		err = relay.readResponse(ctx, call, response.readResponse)
 	} else {
-		err = call.get(ctx, &response.query, response.readResponse)
+		request := &claimingRequest{&response.query, []*countClaim{&p.count}}
+		err = call.get(ctx, request, response.readResponse)
+		request.releaseIfUnserved(err)
 	}
 	if err == nil {
 		return schedule.Result{}

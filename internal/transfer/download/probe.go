@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -22,6 +23,9 @@ const maxRequiredPathBytes = 7000
 
 // probeDialInterval makes every second audit of the default policy open a connection.
 const probeDialInterval = 45 * time.Second
+
+// One probe in uncountedProbeOdds looks like a hedge, so that a mirror cannot treat hedges worse than audits.
+const uncountedProbeOdds = 2
 
 // RedirectedQuery marks a plain request that has been redirected once, and so is not redirected again.
 const RedirectedQuery = "redirected"
@@ -100,15 +104,24 @@ func (d *Downloader) SpotCheck(ctx context.Context, key signing.PrivateKey, mirr
 }
 
 func (d *Downloader) probe(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery, isPlain bool) error {
+	// The mirror learns of the audit only after its last response.
+	countedPaths := new([]string)
+	defer func() {
+		for _, path := range *countedPaths {
+			if d.options.OnAuditRead != nil {
+				d.options.OnAuditRead(mirror, query.Object.ID, path, query.Span)
+			}
+		}
+	}()
 	readerQuery := query
 	readerQuery.Path, readerQuery.Epoch = "", 0 // No reader names the path.
-	verified, err := d.probeObject(ctx, key, mirror, readerQuery)
+	verified, err := d.probeObject(ctx, key, mirror, readerQuery, countedPaths)
 	defer verified.release()
 	if err == nil && isPlain && query.Span.Length > 0 {
-		err = d.probePlain(ctx, mirror, &query, verified.buffer.data)
+		err = d.probePlain(ctx, mirror, &query, verified.buffer.data, countedPaths)
 		if err != nil && query.Path != "" {
 			// The path may have changed since query.Epoch.
-			repeated, repeatError := d.probeObject(ctx, key, mirror, query)
+			repeated, repeatError := d.probeObject(ctx, key, mirror, query, countedPaths)
 			repeated.release()
 			if errors.Is(repeatError, ErrStale) {
 				err = repeatError
@@ -121,8 +134,8 @@ func (d *Downloader) probe(ctx context.Context, key *signing.PrivateKey, mirror 
 	return &Error{ID: query.Object.ID, Failures: []Failure{{Mirror: mirror, Err: err}}}
 }
 
-// probeObject returns a response to release, with an error too.
-func (d *Downloader) probeObject(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery) (*spanResponse, error) {
+// probeObject returns a response to release, with an error too. It appends query.Path to countedPaths if mirror has counted the read.
+func (d *Downloader) probeObject(ctx context.Context, key *signing.PrivateKey, mirror Mirror, query ObjectQuery, countedPaths *[]string) (*spanResponse, error) {
 	// With these parameters, the request cannot be told from a reader's.
 	query.MaxWait = schedule.MaxNewReadWait
 	d.UseScheduler(func(scheduler *schedule.Scheduler) { query.Region = scheduler.Region() })
@@ -130,7 +143,16 @@ func (d *Downloader) probeObject(ctx context.Context, key *signing.PrivateKey, m
 	if d.isBlocked(mirror) {
 		return single, errBlocked
 	}
-	err := single.call.get(ctx, &single.query, single.readResponse)
+	request := &claimingRequest{&single.query, []*countClaim{{}}}
+	if rand.IntN(uncountedProbeOdds) == 0 {
+		request.claims[0].holder.Store(unavailableClaim)
+	}
+	err := single.call.get(ctx, request, func(header responseHeader, body io.Reader) error {
+		if header.status == http.StatusOK && query.Token.Text == "" && request.claims[0].holder.Load() == request {
+			*countedPaths = append(*countedPaths, query.Path)
+		}
+		return single.readResponse(header, body)
+	})
 	if yieldsToAudit(err) && key != nil {
 		single.query.Token = query.SignToken(PurposeAudit, *key, d.options.ArchiveID, mirror.ID)
 		single.query.MaxWait = 0
@@ -140,16 +162,16 @@ func (d *Downloader) probeObject(ctx context.Context, key *signing.PrivateKey, m
 }
 
 // probePlain reads an ID as a redirected client does too, so that the target of a redirect is audited for it.
-func (d *Downloader) probePlain(ctx context.Context, mirror Mirror, query *ObjectQuery, expected []byte) error {
+func (d *Downloader) probePlain(ctx context.Context, mirror Mirror, query *ObjectQuery, expected []byte, countedPaths *[]string) error {
 	if query.Path == "" {
-		if err := d.comparePlainRead(ctx, mirror, plainRequest{query, true}, expected); err != nil {
+		if err := d.comparePlainRead(ctx, mirror, plainRequest{query, true}, expected, countedPaths); err != nil {
 			return err
 		}
 	}
-	return d.comparePlainRead(ctx, mirror, plainRequest{query, false}, expected)
+	return d.comparePlainRead(ctx, mirror, plainRequest{query, false}, expected, countedPaths)
 }
 
-func (d *Downloader) comparePlainRead(ctx context.Context, mirror Mirror, request plainRequest, expected []byte) error {
+func (d *Downloader) comparePlainRead(ctx context.Context, mirror Mirror, request plainRequest, expected []byte, countedPaths *[]string) error {
 	query := request.ObjectQuery
 	err := d.pool.get(ctx, mirror.URL, request, nil, func(header responseHeader, body io.Reader) error {
 		if header.location != "" && !request.isRedirected {
@@ -160,6 +182,7 @@ func (d *Downloader) comparePlainRead(ctx context.Context, mirror Mirror, reques
 		if header.status != http.StatusOK && header.status != http.StatusPartialContent {
 			return &StatusError{Status: header.status}
 		}
+		*countedPaths = append(*countedPaths, query.Path)
 		actual, err := io.ReadAll(io.LimitReader(body, query.Span.Length+1))
 		if err == nil && !bytes.Equal(actual, expected) {
 			err = &wrongBytesError{query.Span.Offset, errors.New("the plain route differs from the verified bytes")}

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -28,10 +29,13 @@ func (c *Call) GetWithRelay(ctx, lifetime context.Context, route string, maxByte
 	lifetime, cancel := context.WithCancel(lifetime)
 	defer context.AfterFunc(ctx, cancel)()
 	relay := &Relay{Mirror: *c.Mirror, cancel: cancel, consumers: make(chan consumer), done: make(chan struct{})}
+	claim, _ := lifetime.Value(countClaimKey{}).(*countClaim)
+	request := &claimingRequest{routeRequest{route: route, maxBytes: maxBytes + PieceSize}, []*countClaim{cmp.Or(claim, new(countClaim))}}
 	var answer []byte
 	answered := make(chan struct{})
 	consume := func(header responseHeader, body io.Reader) (err error) {
 		if header.status != http.StatusOK || header.answerLength == 0 {
+			request.release(0)
 			answer, err = c.readAnswer(header, body, maxBytes)
 			return err
 		}
@@ -52,7 +56,8 @@ func (c *Call) GetWithRelay(ctx, lifetime context.Context, route string, maxByte
 	go func() {
 		defer cancel()
 		defer close(relay.done)
-		relay.err = c.get(lifetime, routeRequest{route: route, maxBytes: maxBytes + PieceSize}, consume)
+		relay.err = c.get(lifetime, request, consume)
+		request.releaseIfUnserved(relay.err)
 	}()
 	select {
 	case <-answered:

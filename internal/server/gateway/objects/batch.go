@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
@@ -35,8 +36,13 @@ func (h *Handler) ServeBatch(r *httpserver.Request, _ string) error {
 	var statuses []byte
 	var held []download.ObjectSpan
 	contentLength, mayWait := int64(download.BatchStatusSize*len(query.Spans)), true
-	for _, requested := range query.Spans {
-		status, err := convertToStatus(h.checkBatchSpan(r, requested, proven, &mayWait))
+	uncounted := r.GetHeader(usage.UncountedHeader)
+	for index, requested := range query.Spans {
+		path, err := h.checkBatchSpan(r, requested, proven, &mayWait)
+		if err == nil && !r.IsHead && query.Token.Text == "" && !usage.IsUncounted(uncounted, index) {
+			h.Usage.RecordSpan(path, requested.Span.Offset, requested.Span.Length)
+		}
+		status, err := convertToStatus(err)
 		if err != nil {
 			return err
 		}
@@ -51,9 +57,9 @@ func (h *Handler) ServeBatch(r *httpserver.Request, _ string) error {
 	return nil
 }
 
-// checkBatchSpan decides as ServeObject does, for this server's own copy. Only the first object
+// checkBatchSpan decides as ServeObject does, for this server's own copy, and returns its path. Only the first object
 // that the manifest lacks may wait for a newer epoch, and clears mayWait.
-func (h *Handler) checkBatchSpan(r *httpserver.Request, requested download.ObjectSpan, proven credential, mayWait *bool) error {
+func (h *Handler) checkBatchSpan(r *httpserver.Request, requested download.ObjectSpan, proven credential, mayWait *bool) (path string, err error) {
 	local, err := h.Reader.OpenLocal(requested.Object)
 	isHeld := err == nil
 	if isHeld {
@@ -66,7 +72,7 @@ func (h *Handler) checkBatchSpan(r *httpserver.Request, requested download.Objec
 	file, _, err := h.resolveObjectQuery(query)
 	if err == nil && file.Path == "" {
 		if !isHeld || (!*mayWait && !h.mayReadUnlisted(query, proven)) {
-			return errNotHeld
+			return "", errNotHeld
 		}
 		file, err = h.resolveUnlisted(r, query, proven)
 		*mayWait = *mayWait && h.mayReadUnlisted(query, proven)
@@ -76,11 +82,11 @@ func (h *Handler) checkBatchSpan(r *httpserver.Request, requested download.Objec
 	}
 	switch {
 	case err == nil && !isHeld:
-		return errNotHeld
+		return "", errNotHeld
 	case err == nil && !r.IsHead:
 		local.Prefetch(requested.Span)
 	}
-	return err
+	return file.Path, err
 }
 
 // convertToStatus returns the status of a span whose check has returned err, or err if that ends the whole request.

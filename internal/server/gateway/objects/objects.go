@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
@@ -23,7 +24,8 @@ type Handler struct {
 	// Replica is nil on a reader's machine, which then has no objects.
 	Replica lookup.Replica
 	Reader  *verified.Reader
-	// Local and Tokens may be nil.
+	// Local, Tokens and Usage may be nil.
+	Usage    usage.RecordFunc
 	Local    verified.Local
 	Tokens   *Tokens
 	ServerID signing.PublicKey
@@ -51,7 +53,7 @@ func (h *Handler) ServeObject(r *httpserver.Request, idText string) error {
 	if err != nil {
 		return err
 	}
-	return h.sendSpan(r, spanResponse{file: file, span: query.Span, mayFetch: query.SpreadWidth > 0 && file.Path != "", waitsForDisk: diskWait > 0})
+	return h.sendSpan(r, spanResponse{file: file, span: query.Span, mayFetch: query.SpreadWidth > 0 && file.Path != "", waitsForDisk: diskWait > 0, hasToken: query.Token.Text != ""})
 }
 
 // checkObjectQuery compares query with the local manifest, and adds its epoch to

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
@@ -26,6 +27,8 @@ type spanResponse struct {
 	mayFetch bool
 	// waitsForDisk sends the header before the disk is read, so that the reader can tell a busy server from a silent one.
 	waitsForDisk bool
+	// hasToken marks an audit, a repair or a publisher's check, which is no download.
+	hasToken bool
 }
 
 func isInsideOnePiece(size int64, span content.Span) bool {
@@ -164,6 +167,9 @@ func (h *Handler) beginSpan(r *httpserver.Request, response spanResponse) bool {
 		return false
 	}
 	h.Reader.RecordUnverifiedSend(response.file.Object.ID, response.span, contentLength)
+	if !response.hasToken && !usage.IsUncounted(r.GetHeader(usage.UncountedHeader), 0) {
+		h.Usage.RecordSpan(response.file.Path, response.span.Offset, response.span.Length)
+	}
 	r.BufferBody(response.prefix)
 	return response.span.Length > 0
 }
