@@ -17,31 +17,37 @@ func (m *testMesh) requireOutput(expected string, arguments ...string) {
 	}
 }
 
+func (m *testMesh) formatRevert(arguments ...string) []string {
+	return append([]string{"revert", "--key", m.State().PublisherKey}, arguments...)
+}
+
 func TestRevertRestoresAnEpochWithoutALocalCopy(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
-	revert := func(arguments ...string) []string {
-		return append([]string{"revert", "--key", mesh.State().PublisherKey}, arguments...)
-	}
 	large := bytes.Repeat([]byte("large"), 1<<20)
 	first, _ := mesh.publishVersion(map[string][]byte{"a": []byte("first"), "large": large, "kept": {1}, "kind/file": {2}, "empty": {}}, "--tag", "v1")
-	second, _ := mesh.publishVersion(map[string][]byte{"a": []byte("second"), "kept": {1}, "kind": {3}, "added": {4}}, "--replace", "--delete")
-	mesh.requireText(mesh.run(revert("store", "--tag", "v1", "--dry-run")...), "Dry run: 3 added, 1 replaced, 1 unchanged", "2 deleted")
+	mesh.publishVersion(map[string][]byte{"a": []byte("second"), "kept": {1}, "kind": {3}, "added": {4}}, "--replace", "--delete")
+	mesh.requireText(mesh.run(mesh.formatRevert("store", "--tag", "v1", "--dry-run")...), "Dry run: 3 added, 1 replaced, 1 unchanged", "2 deleted")
 	mesh.requireOutput("second", "get", "store/a", "-o", "-")
-	mesh.requireText(mesh.run(revert("store/", "--epoch", first)...), "Saved: 3 added, 1 replaced, 1 unchanged", "2 deleted", "/files/store/")
+	mesh.requireText(mesh.run(mesh.formatRevert("store/", "--epoch", first)...), "Saved: 3 added, 1 replaced, 1 unchanged", "2 deleted", "/files/store/")
 	mesh.requireOutput(string(mesh.run("ls", "-rl", "store", "--epoch", first)), "ls", "-rl", "store")
 	mesh.requireOutput(string(large), "get", "store/large", "-o", "-")
-	mesh.requireText(mesh.run(revert("/", "--epoch", first, "--json")...), `"unchanged_count": 5`)
+	mesh.requireText(mesh.run(mesh.formatRevert("/", "--epoch", first, "--json")...), `"unchanged_count": 5`)
+}
 
-	mesh.requireText(mesh.run(revert("store/a", "--epoch", second)...), "0 added, 1 replaced, 0 unchanged", "/files/store/a")
+func TestRevertRestoresNoRetiredVersion(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	first, _ := mesh.publishVersion(map[string][]byte{"a": []byte("first"), "b": {1}, "c": {1}})
+	mesh.publishVersion(map[string][]byte{"a": []byte("second"), "b": {2}, "c": {2}, "added": {4}}, "--replace")
+	mesh.requireText(mesh.run(mesh.formatRevert("store/b", "--epoch", first)...), "0 added, 1 replaced, 0 unchanged", "/files/store/b")
 	mesh.run("retire", "store/a", "--epoch", first, "--key", mesh.State().PublisherKey, "--reason", "personal data", "--yes")
-	mesh.requireExitCode(4, "pass --skip-retired", revert("store", "--epoch", first)...)
-	mesh.requireExitCode(4, "personal data", revert("store/a", "--epoch", first, "--skip-retired")...)
-	mesh.requireText(mesh.run(revert("store", "--epoch", first, "--skip-retired")...), "0 added, 0 replaced, 4 unchanged")
+	mesh.requireExitCode(4, "pass --skip-retired", mesh.formatRevert("store", "--epoch", first)...)
+	mesh.requireExitCode(4, "personal data", mesh.formatRevert("store/a", "--epoch", first, "--skip-retired")...)
+	mesh.requireText(mesh.run(mesh.formatRevert("store", "--epoch", first, "--skip-retired")...), "0 added, 1 replaced, 1 unchanged", "1 deleted")
 	mesh.requireOutput("second", "get", "store/a", "-o", "-")
 
-	mesh.requireExitCode(3, "not found", revert("store/added", "--epoch", first)...)
-	mesh.requireExitCode(2, "epoch tag", revert("store")...)
-	mesh.requireExitCode(2, "tag name", revert("store", "--tag", "")...)
+	mesh.requireExitCode(3, "not found", mesh.formatRevert("store/added", "--epoch", first)...)
+	mesh.requireExitCode(2, "epoch tag", mesh.formatRevert("store")...)
+	mesh.requireExitCode(2, "tag name", mesh.formatRevert("store", "--tag", "")...)
 }
 
 func TestPublishedTagSelectsItsVersionInEveryReader(t *testing.T) {

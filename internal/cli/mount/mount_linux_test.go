@@ -96,7 +96,7 @@ func TestMountShowsOneEpochOfOneDirectory(t *testing.T) {
 	t.Parallel()
 	mesh := apitest.Start(t, 2)
 	files := map[string][]byte{
-		"empty": {}, "a.b": {1}, "a/b/c": generateBytes(4097), "large": generateBytes(3<<20 + 1), "é \n%": {2}, "blake3:00": {3}, strings.Repeat("n", 255): {4},
+		"empty": {}, "a.b": {1}, "a/b/c": generateBytes(4097), "large": generateBytes(3<<20 + 1), "é \n%": {2}, "blake3:00": {3}, strings.Repeat("n", 1024): {4},
 	}
 	published := map[string][]byte{"set2/other": {5}}
 	for name, data := range files {
