@@ -1,10 +1,10 @@
 #!/bin/sh
-# Runs VOTER_COUNT servers (default 500), each a voter, in network namespaces of the reference network, with a tenth offline, two saves
+# Runs VOTER_COUNT servers (default 150), each a voter, in network namespaces of the reference network, with a tenth offline, two saves
 # a second and a hundredth of the reads. It prints the report of `wide-area run` with the given flags, and the servers' times from a submission to its epoch.
-# It needs root. MIRRORMESH_BIN (default ./bin) has the programs. 500 voters need 32 idle cores and 100 GB.
+# It needs root. MIRRORMESH_BIN (default ./bin) has the programs. 150 voters use about 8 cores; 500 have saturated 32.
 set -eu
 PATH="$(realpath "${MIRRORMESH_BIN:-bin}"):$PATH"
-TOPOLOGY="--servers ${VOTER_COUNT:-500} --operators ${VOTER_COUNT:-500} --reader-machines 4"
+TOPOLOGY="--servers ${VOTER_COUNT:-150} --operators ${VOTER_COUNT:-150} --reader-machines 4"
 MESH_DIRECTORY="$(mktemp -d /dev/shm/many-voters-XXXXXX)"
 export PATH TOPOLOGY MESH_DIRECTORY
 trap 'rm -rf "$MESH_DIRECTORY"' EXIT

@@ -24,6 +24,39 @@ Peer handshakes had 9% and the ranking for the repair plan 3%. So each server ge
 No gain was measured on real processes. With all three, on a machine with a load average of up to 360, one run took 18 s, and one with 100 reads a second 12 s.
 What remains is the CPU time of a server's start and of the clients' retries.
 
+## A second trace
+
+With timestamps in the voter, on 4 CPUs of a loaded machine, one run each. Seconds from the return of the restart command, for the median voter:
+
+| Case | Started | Answers readers | First answers of a quorum | Restart ends | First epoch |
+|---|---|---|---|---|---|
+| 2,000 reads a second | 1.0 | 4.0 | 7.4 | 10.7 | 13.0 |
+| The same, with Restart's queries from the start of the process: four runs | 0.9 to 1.3 | 3.9 to 5.4 | 5.0 to 7.6 | 9.2 to 15.5 | 13.9, 16.8, 19.0, 14.9 |
+| Those early queries, and 10 reads a second: two runs | 0.7; 0.8 | 2.9; 3.3 | 3.3; 3.8 | 4.7; 5.7 | 9.4; 9.2 |
+
+**Wrong guess:** that Restart could end before the backlog if it began before the reads. It gained nothing, and was not kept. Even without readers the target is missed.
+
+The cause is the scheduler's delay. Over an open link, a query took a median of 0.7 to 1.0 s from one process to the next, and 3 s at the 90th percentile. The event loop added under 0.2 s at the median.
+The path has 13 such hops after the handshakes: 4 in Restart, 4 for the two rounds of abstention, and 5 for the epoch. Usually a third round is lost, because its proposer is late.
+
+In the first 15 s the generator used 27.5 of the 60 CPU-seconds, and the servers 31.8. No part of that is large:
+
+| Work | CPU-seconds |
+|---|---|
+| Garbage collection, stack growth and the runtime's monitor | 5.7 |
+| Peer handshakes | 3.2 |
+| The first ranking of the repair plan | 2.8 |
+| Serving reads | 2.6 |
+| Audits | 1.9 |
+| Scans of the stored objects | 1.1 |
+| Opening the ledger and the services | 1.0 |
+
+**Roofline.** The starts, the voters' handshakes and their messages need about 5 CPU-seconds, or 2.5 s of the two CPUs that the generator leaves. So 5 s need the votes to go before all other work of all 60 processes.
+Go has no priority for a goroutine, and a thread at a low priority would hold up its process's garbage collection. Postponing the plan, the scans and the audits would save a fifth. Postponing reads would break the other targets.
+None of these was built. With 16 cores the same restart takes [2.7 to 3.7 s](saving-resumes-with-the-quorum.md#results).
+
+Restart now [repeats fewer queries](aggregate-signatures.md#real-processes). That gained nothing here either: 15.2 and 16.5 s.
+
 ## The commit of a large stage
 
 For 250,000 replacements on a loaded machine, the build took 1.8 s, the check 2.1 s and the commit 3.3 s, most of it the rebuild of the index. They follow each other, so a million take about 29 s.

@@ -36,6 +36,9 @@ A lying proposer gains 4T by heartbeats, and more only while entries are staged.
 A run of 20,000 seeds of each schedule found two faults that 3,000 had missed. A process that was paused for an hour during its build added that hour to its round, so the added time is now capped.
 And restarted voters, which abstain, could doom the round of a locked large proposal while the others waited 3 s for it, so a locked voter joins their timeouts at once.
 
+A later run of 20,000 found a stall of over 15 minutes, at seed 8,574. One of three voters missed the proposal of round 16, and the proposer allowed it 130 times its own build time.
+That allowance now grows linearly, to 9 times in that round. It must grow at all, since f liars and the quick voters can form a quorum of timeouts while a needed voter still checks.
+
 ## Traffic
 
 | Path | Before | Now |

@@ -21,8 +21,10 @@ const (
 	keyDomain   = "mirrormesh/aggregation-private-key/1"
 	// flagMask selects the bits that mark a compressed point or the point at infinity.
 	flagMask = 0xe0
+)
 
-	// PublicKeyBytes and ShareBytes are the sizes of uncompressed points. Decompression would double the time of a verification.
+// The sizes of uncompressed points. Decompression would multiply the time of a verification.
+const (
 	PublicKeyBytes = curve.SizeOfG1AffineUncompressed
 	ShareBytes     = curve.SizeOfG2AffineUncompressed
 )
