@@ -76,7 +76,7 @@ func (r *reader) readFile(object content.Object, lookupMirrors []scheduling.Mirr
 		return
 	}
 	lookupTask := task
-	if relay := r.scheduler.FindRelay(w.getTime(), object.ID, nil); relay != nil {
+	if relay := r.scheduler.FindRelay(w.getTime(), object.ID, w.listHolders(object)); relay != nil && !isOneShot {
 		lookupTask.PreferredURL, lookupMirrors = relay.URL, append([]scheduling.Mirror{*relay}, lookupMirrors...)
 	}
 	lookupTask.MayRelay = true
