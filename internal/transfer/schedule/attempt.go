@@ -92,7 +92,9 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
 		needsConnection: len(source.idle) == 0, windowBytes: s.predictWindow(source), pendingBytes: j.countRemainingBytes(),
 	}
-	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), maxUncheckedTime)
+	// An earlier wait is left out of it, since the header brings this request's own.
+	ownTime := computeTransferTime(source.pendingBytes+started.pendingBytes, source.predictRate(now))
+	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), ownTime, maxUncheckedTime)
 	started.slowStartTime = source.predictSlowStart(started.pendingBytes, started.windowBytes)
 	if j.task.Read.ByteCount > PieceSize {
 		started.ReadBytes = j.task.Read.ByteCount

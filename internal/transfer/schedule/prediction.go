@@ -9,6 +9,8 @@ const (
 	otherReadersDivisor = 2
 	// cacheWindowBytes is the least TCP window that is assumed of a reported cache.
 	cacheWindowBytes = PieceSize / 2
+	// A fetch counts fetchCostFactor times its best case: its bytes load a second link, and the cache may find its holder busy too.
+	fetchCostFactor = 2
 	// A cache is assumed to have half of the files up to maxRelayedBytes, since a wrong guess wastes few bytes.
 	maxRelayedBytes = PieceSize / 2
 )
@@ -50,7 +52,7 @@ func (j *Job) predictFetchTime(now time.Time, cache *server) time.Duration {
 		}
 	}
 	if j.task.Read.ByteCount <= maxRelayedBytes {
-		return fetchTime / 2
+		return fetchCostFactor * fetchTime / 2
 	}
-	return fetchTime
+	return fetchCostFactor * fetchTime
 }

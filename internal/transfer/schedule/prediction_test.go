@@ -10,16 +10,19 @@ func TestOnlyASlowStartToAnotherRegionSendsAPieceThroughACache(t *testing.T) {
 	local, remote := newMirrors("eu", 2), newMirrors("us", 1)
 	for _, test := range []struct {
 		// idle holds the TCP windows of the connections to the remote holder.
-		idle        connectionSet
-		holders     []Mirror
-		expectedURL string
+		idle         connectionSet
+		segmentBytes int64
+		holders      []Mirror
+		expectedURL  string
 	}{
-		{nil, remote, local[0].URL},
-		{connectionSet{largestWindowBytes}, remote, remote[0].URL},
-		{nil, slices.Concat(remote, local[1:]), local[1].URL},
+		{nil, defaultSegmentBytes, remote, local[0].URL},
+		{connectionSet{initialSegmentCount * 60_000}, 60_000, remote, remote[0].URL},
+		{connectionSet{largestWindowBytes}, defaultSegmentBytes, remote, remote[0].URL},
+		{nil, defaultSegmentBytes, slices.Concat(remote, local[1:]), local[1].URL},
+		{nil, 60_000, slices.Concat(remote, local[1:]), local[1].URL},
 	} {
 		f := newFixture()
-		f.initialWindowBytes, f.findServer(&remote[0]).idle = initialSegmentCount*60_000, test.idle
+		f.initialWindowBytes, f.findServer(&remote[0]).idle = initialSegmentCount*test.segmentBytes, test.idle
 		f.AssumeRoundTrip("eu", testRoundTrip)
 		f.AssumeRoundTrip("us", 120*time.Millisecond)
 		f.SetCaches(SelectCaches(local[:1]))

@@ -32,14 +32,14 @@ func (r *refusal) appliesTo(now time.Time, job *Job) bool {
 }
 
 // computeMaxWait returns the wait at the chosen server from which the job prefers a refusal, or 0
-// for the server's own limit. The transfer follows the wait, so that may take only half of the alternative's time.
+// for the server's own limit. It is the reported wait with which the alternative would be as fast.
 func (j *Job) computeMaxWait(now time.Time, chosen, alternative choice) (limit time.Duration) {
 	if !j.task.Read.hasBegun {
 		limit = MaxNewReadWait + now.Sub(j.admittedAt)/8
 	}
 	isSelective := alternative.candidate != nil && alternative.tier == chosen.tier &&
 		j.attemptCount <= selectiveAttemptCount && !chosen.candidate.isBusy
-	if wait := alternative.finishTime/2 + minPollInterval; isSelective && alternative.finishTime < MaxNewReadWait {
+	if wait := alternative.finishTime/waitFactor + minPollInterval; isSelective && alternative.finishTime < MaxNewReadWait {
 		return wait
 	}
 	return limit

@@ -18,6 +18,8 @@ const (
 	correctionWeight   = 0.25
 	// maxDelayOfOthers lets the reported waits decide between saturated servers.
 	maxDelayOfOthers = 500 * time.Millisecond
+	// Smaller responses that arrive later go first, so a response takes about waitFactor times its reported wait.
+	waitFactor = 2
 	// minRateSampleBytes is the smallest response that measures a rate.
 	minRateSampleBytes = 128 << 10
 )
@@ -135,7 +137,7 @@ func (s *server) predictTransferTime(now time.Time, byteCount int64) time.Durati
 	rate := s.predictRate(now)
 	wait := computeTransferTime(s.pendingBytes, rate)
 	wait = time.Duration(float64(wait) * min(1, float64(byteCount)/PieceSize))
-	if reported := s.load.Wait - now.Sub(s.loadAt); s.load.Wait > 0 && reported > 0 {
+	if reported := waitFactor*s.load.Wait - now.Sub(s.loadAt); s.load.Wait > 0 && reported > 0 {
 		wait = max(wait, time.Duration(float64(reported)*min(1, float64(byteCount)/float64(s.loadBytes))))
 	}
 	return wait + computeTransferTime(byteCount, rate)
