@@ -1,9 +1,11 @@
 package metering
 
 import (
+	"cmp"
 	"encoding/json"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/appendlog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/description"
@@ -94,16 +96,11 @@ func encodeJSONLine(change dataSetChange) []byte {
 
 // findDataSet returns the innermost data set that has filePath. isCounted is false for a data set's own description or README.
 func (x *dataSetIndex) findDataSet(filePath string) (name string, isCounted bool) {
-	if filePath == "" {
-		return usage.NoDataSet, true
-	}
-	directory, base := path.Dir(filePath), path.Base(filePath)
-	if x.descriptionCounts[directory] > 0 {
-		return directory, !slices.Contains(description.Names, base) && !slices.Contains(search.ReadmeNames, base)
-	}
-	for directory != "." {
-		if directory = path.Dir(directory); x.descriptionCounts[directory] > 0 {
-			return directory, true
+	for end := len(filePath); end > 0; {
+		end = strings.LastIndexByte(filePath[:end], '/')
+		if directory := cmp.Or(filePath[:max(end, 0)], "."); x.descriptionCounts[directory] > 0 {
+			relativePath := filePath[end+1:]
+			return directory, !slices.Contains(description.Names, relativePath) && !slices.Contains(search.ReadmeNames, relativePath)
 		}
 	}
 	return usage.NoDataSet, true
