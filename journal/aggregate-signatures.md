@@ -36,6 +36,7 @@ Figures for 500 voters. Those of the options that were not built are calculated 
   The JavaScript verifier checks the vectors with another implementation.
 - **Uncompressed keys.** A new reader would spend 8.7 ms on decompressing 334 keys, three times the verification.
 - **Keys in the voter set's hash.** A registration is then an ordinary transition, so chains, anchors and archive files needed no new rule. Keys outside the membership would cost each new reader 500 proofs of possession.
+- **Not for instant certificates.** Audits cause about 8 a second in an idle mesh, and few servers verify each. By calculation their shares would cost every voter 1% of a core.
 - **From 100 voters.** I first chose 64, from the verification alone and without the subgroup checks. A verifier breaks even near 95 voters, and a voter, which also signs, near 140.
 
 ## Virtual time

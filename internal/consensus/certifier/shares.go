@@ -13,8 +13,8 @@ import (
 )
 
 // A share takes about 1 ms, so each collector gets sharesPerSecond, and shareBurstCount at once.
-// A correct one asks for up to 9 in a slot in which it collects, times maxHeaderCount.
-const sharesPerSecond, shareBurstCount = 9, 27
+// A correct one asks for up to 5 in a slot in which it collects, times maxHeaderCount.
+const sharesPerSecond, shareBurstCount = 5, 15
 
 // shareSigner signs statements with the voter's aggregation key.
 type shareSigner struct {
@@ -24,9 +24,10 @@ type shareSigner struct {
 }
 
 // signShare returns nil if this voter has no aggregation key, or collector is no voter or exceeds its rate.
+// An instant statement gets none either: few servers verify its certificate, and every voter would pay for it.
 func (s *shareSigner) signShare(collector signing.PublicKey, statement freshness.Statement) aggregate.Share {
 	keys := s.config.Ledger.Current().Checkpoint().VoterKeys
-	if !keys.HasAggregationKey(s.config.Key.Public()) || !slices.Contains(keys.Voters, collector) {
+	if statement.IsInstant || !keys.HasAggregationKey(s.config.Key.Public()) || !slices.Contains(keys.Voters, collector) {
 		return nil
 	}
 	if limiter, _ := s.limiters.LoadOrStore(collector, rate.NewLimiter(sharesPerSecond, shareBurstCount)); !limiter.(*rate.Limiter).Allow() {

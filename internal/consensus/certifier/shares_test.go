@@ -21,6 +21,9 @@ func TestCertificateAggregatesEveryValidShare(t *testing.T) {
 		})
 		m.network.Leave(m.servers[5].key.Public())
 		m.network.Leave(m.servers[6].key.Public())
+		if proof := mirror.ProveNonce(m.t.Context(), freshness.NewNonce(), true); proof == nil || !proof.IsInstant || proof.Aggregate != nil {
+			t.Errorf("proof=%+v, expected an instant certificate with separate signatures", proof)
+		}
 		for _, proof := range []*Proof{mirror.FindProof(m.t.Context()), mirror.ProveNonce(m.t.Context(), freshness.NewNonce(), false)} {
 			if proof == nil || len(proof.Shares) != 1 || proof.Aggregate.CountSigners() != 4 || proof.Verify(m.archive.ID, keys) != nil {
 				t.Fatalf("proof=%+v, expected the liar's signature and a valid aggregate of four", proof)
