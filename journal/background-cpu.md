@@ -43,4 +43,4 @@ The idle work did not fall. With 136 servers and 68 voters, alternately, at load
 | Of those, the scheduler; the repairer | 1,679; 652 | 1,897; 715 |
 
 The increase was not traced. An idle server wakes about 12 times a second, and about half of that comes from eight periodic timers with independent phases. One phase for the whole process should save
-about a tenth of the idle work. It was not built. The rest is signatures and messages that the promises need, none above 7%.
+about a tenth of the idle work. It was [built later](idle-cost.md#one-phase-for-the-periodic-loops). The rest is signatures and messages that the promises need, none above 7%.

@@ -37,3 +37,33 @@ What remains is flat: the scheduler 19%, the monitor thread 13%, signatures 10%,
 
 Not tried, with the gain that the profile suggests: a decoder written for attestations (5%, and a second definition of the format); cached public key points (1%); exchanges every 3.75 s (about 15%, but see
 [gossip](gossip.md) for the delay).
+
+## One phase for the periodic loops
+
+A model did this work and its testing. Idle servers [had become more expensive](background-cpu.md#what-is-left) than at 420af68. Three meshes ran at the same time, at load averages of 55 to 265, and the figures are the scheduler's CPU time of all their servers.
+
+| Cores; context switches a second for a server | 420af68 | 15afe856 | After |
+|---|---|---|---|
+| 34 servers, 15 to 30 s after a publish | 0.132; 80 | 0.193; 131 | 0.166; 117 |
+| 34 servers, two later periods of 30 s | 0.111, 0.104; 72, 73 | 0.161, 0.151; 105, 109 | 0.126, 0.117; 73, 72 |
+| 136 servers, 15 to 30 s after a publish | 0.79; 117 | 1.16; 174 | 1.01; 139 |
+| 136 servers, three later periods | 0.47, 0.47, 0.42; 118, 92, 86 | 0.73, 0.74, 0.71; 168, 146, 140 | 0.66, 0.63, 0.63; 139, 110, 106 |
+
+"After" also has other changes of that hour. The changes were not timed one by one. This is each one's share of the samples of 34 servers before it:
+
+| Change | Share before |
+|---|---|
+| Eleven loops wake at multiples of their interval, from one random phase for the process (`wakeup.AfterTick`) | The scheduler and its monitor: 28%. They now take no more samples than at 420af68 with 34 servers, and 5% more with 136 |
+| The planner does not plan at each poll while only the grace period of new shards runs | 15%, in the minute after a publish |
+| Audits list their shards under one lock, and not at all if no epoch has added a file | 4.6% |
+| The incomplete shards are listed without a map lookup for each shard | 1.9% |
+| Write access to the prefix directories is checked every 5 minutes, not every 30 s. The top directories still are. This came after the runs of 34 servers | 3.2% |
+
+**The regression is not gone.** With 136 servers, 35 to 50% remain. I expected timers, but about half of the remaining samples are signatures of freshness certificates, and most of the rest is in messages and garbage collection, probably theirs.
+Each audit's read as `curl` needs an [instant certificate](../docs/design/freshness.md#sparse-reads), which every voter signs: about 8 a second in that mesh.
+
+| Not built | Why |
+|---|---|
+| Audits read by epoch, or say that they need no certificate | A cheat could be honest only to those reads |
+| No certificate for the addresses of a server's auditors | Readers behind the same address would get marked answers |
+| Fewer such reads | Lies on the plain routes would be found later |

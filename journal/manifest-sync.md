@@ -56,7 +56,7 @@ about 5 s. Alternating runs from nothing, 2,440,600 entries, on disk, while the 
 | 4 goroutines | 43.3 s, 29.3 s, 33.2 s | 64 s, 63 s, 70 s |
 
 Fifteen leaves are probably too little work for a fork and a join. The scan stays serial. The target was met in one run, the least
-loaded. Sorting the entries as their pages arrive would remove the scan, and has not been tried.
+loaded. Sorting the entries as their pages arrive would remove the scan, and [later did](first-synchronization.md).
 
 ## One rule for every number of voters
 
