@@ -7,3 +7,53 @@ A model did this work. Pairs are p50; p99 in ms.
 What is the p99 at full size, beside the peer's, and what limits it? [Sixty machines](reads-on-separate-machines.md) cannot show a reader that has 240 servers in its region and rarely meets one twice,
 151 voters, 2 million entries or 700 running Sybils. One host cannot run them: 274 servers on a shared host of 32 cores failed every read at 1% of the rate.
 Format 4 has never run at this size, and neither has the peer. The plan has 770 machines.
+
+**The provider refused more than 500 machines,** so every figure here is for 400 servers, not 600: 13,300 reads/s or 14.8 GB/s, 101 voters, 2 million entries and 700 Sybils.
+A server has 1 vCPU, or 3 at 2,000 Mbit/s. 93 reader machines have 5 each, and 6 Sybil machines 8. Traffic is HTTP with BBR through user-space tunnels, at an MTU of 60,000.
+Processors differ by up to a factor of 2. The first packet between two machines that were silent for 30 s is delayed, by up to seconds, for the peer too. Each case ran once.
+
+## First table: commit 75cb5f93
+
+No answer was wrong. The limit is 20 ms for each necessary round trip plus the size at 1 Gbit/s, taken over the same reads.
+
+| Run, in this order | Warm | Failed | One-shot | Plain |
+|---|---|---|---|---|
+| Limit | 22; 139 | 0 | 62; 173 | 42; 172 |
+| Full rate, 60 s, from empty caches, seed 9201 | **69; 13,414** | **2,595** of 799,513 | 149; 5,268 | 240; 16,923 |
+| The peer, the same seed, 45 s | 152; 1,285 | 3 of 599,749 | 312; 1,868 | 319; 1,859 |
+| 0.35 of the rate, 40 s, seed 9202, Sybils stopped, caches not emptied | 39; 512 | 0 | 112; 652 | 163; 829 |
+| The peer, the same seed, 30 s | 175; 683 | 0 | 289; 935 | 287; 875 |
+
+So at the full rate the p99 was 97 times the limit and ten times the peer's. The report calls that run invalid, because five Sybil machines delivered no result in time; all readers and honest servers did.
+
+| Phase, s | Half of the machines | 90% | Last | Up to 90%: user, kernel, stolen, disk, idle | Why the last was last |
+|---|---|---|---|---|---|
+| Write the ledger and objects (equipment) | 42.6 | 59.0 | 127.0 | 60, 31, 2, 1, 7% | More work: one of 6 fast servers in `oc`, which share a whole copy. 22% disk |
+| Start | 2.3 | 2.5 | 15.2 | 15, 17, 8, 1, 59% | More work: 117 Sybils on one machine, 98% busy |
+| Become verified, from the last start | 0 | 0 | 28.0 | | Waiting: the coordinator waits for the audits of seven holders of 32 files |
+
+| During the reads | User | Kernel | Stolen | Disk | Idle | Link use | The program, % of a core | The peer: busy; its reader |
+|---|---|---|---|---|---|---|---|---|
+| Readers | 8% | 24% | 20% | 0% | 48% | | 63 | 39%; 29% of a core |
+| Servers at 2,000 Mbit/s | 13% | 28% | 17% | 1% | 42% | 63% | 58 | 38% |
+| At 500 | 18% | 29% | 14% | 1% | 38% | 48% | 23 | 36% |
+| At 50 | 6% | 7% | 6% | 0% | 80% | 7% | 6 | 17% |
+
+| Warm reads, mean ms | Lookup | Reader's window | Offline | Cheat | Busy server | Set-up and round trip | Other region | Cache's fetch | Queue and transfer | Process |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Full rate, fastest 90% | 48 | 1 | 0 | 1 | 5 | 23 | 6 | 9 | 21 | 1 |
+| Full rate, slowest 1%, 256 KiB to 4 MiB | 7,903 | 1,477 | 225 | 228 | 8,790 | 678 | 1,318 | 83 | 965 | 390 |
+| 0.35, fastest 90% | 25 | 0 | 0 | 0 | 0 | 11 | 0 | 3 | 7 | 1 |
+| 0.35, slowest 1%, 256 KiB to 4 MiB | 139 | 1 | 115 | 388 | 48 | 40 | 60 | 149 | 33 | 4 |
+
+**Why the last reads were last: slower machines, made worse by the client.** Six reader machines with 6.4% of the reads had 99% of the slowest 1%. Their hosts withheld 35 to 64% of their CPU time.
+The worst one completed 40 to 90 MB/s of the 160 that it was offered, so its backlog grew until reads timed out, half of them before any mirror was asked. Plain reads on it took seconds too.
+Without the nine worst readers, the p99 of each 10 s was still 2,109 at first and then 987 to 1,517, with no failure. The best readers had 37; 493.
+
+The peer's worst readers lost 31 to 49% and reached a p99 of 2.8 to 7.4 s, but did not collapse. They were other machines, so the runs do not show how much of the difference is the client's.
+Its reader uses less than half of the CPU time, and that is what a starved machine lacks. At 0.35 of the rate no machine collapsed, and cheats were the largest cause.
+
+## What broke in the equipment
+
+- Each run restarted all Sybils 5 s before its reads, and again after them. The first restart fell into the measured start. The second saturated their machines' tunnels for minutes, so they were stopped for the later runs. They now change their kind once, before the mesh settles.
+- The recorder and the loss of the fastest tenth were dropped, to keep machine time for a second table.

@@ -153,11 +153,27 @@ func (s Scenario) drawEventFaults(servers []testnet.Server) (plan faultPlan) {
 
 func isHonest(server testnet.Server) bool { return !server.Sybil }
 
-// injectFaults applies plan to this machine's servers. When ctx ends it leaves them running and honest.
+// convertSybils restarts this machine's Sybils that are not of the scenario's kind. They keep that kind after the run,
+// because hundreds of simultaneous restarts disturb the mesh and saturate their machines.
+func (r *run) convertSybils(ctx context.Context) error {
+	isSybil := func(server testnet.Server) bool { return isLocal(server) && server.Sybil }
+	others := r.state.Select(func(server testnet.Server) bool { return isSybil(server) && server.Byzantine != r.SybilKind })
+	if len(others) == 0 {
+		return nil
+	}
+	if err := r.network.SetByzantine(r.SybilKind, testnet.Names(others)...); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, arrivalTimeout)
+	defer cancel()
+	return testnet.WaitUntilReady(ctx, r.network.State().Select(isSybil))
+}
+
+// injectFaults applies plan to this machine's servers other than Sybils. When ctx ends it leaves them running and honest.
 func (r *run) injectFaults(ctx context.Context) error {
 	var group errgroup.Group
 	for index, server := range r.state.Servers {
-		if isLocal(server) {
+		if isLocalAndHonest(server) {
 			group.Go(func() error { return r.injectServerFaults(ctx, index) })
 		}
 	}

@@ -26,7 +26,7 @@ func TestReportNamesTheLastMachineOfAPhaseAndTheReaderOfTheSlowestReads(t *testi
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, expected := range []string{"populate 10.0 18.0 20.0 50 0 0 0 50 s19/eu/server-50 50 0 0 25 25", "slow/us/reader 100.0% 1.0% 0 0 60 0 40"} {
+	for _, expected := range []string{"populate 10.0 18.0 20.0 50 0 0 0 50 s19/eu/server-50 50 0 0 25 25", "slow/us/reader 100.0% 1.0% 0 0 60 0 40", "without starved readers 99 0 0"} {
 		if !strings.Contains(strings.Join(strings.Fields(report.String()), " "), expected) {
 			t.Errorf("the report lacks %q:\n%s", expected, report)
 		}

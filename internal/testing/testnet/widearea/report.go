@@ -23,6 +23,8 @@ const (
 	window          = 10 * time.Second
 	// listedCount bounds the slow reads, the kinds of errors and the warnings of a report.
 	listedCount = 6
+	// A machine is starved if its hypervisor withholds starvedStealFraction of its CPU time.
+	starvedStealFraction = 0.2
 )
 
 // Report describes one run of all machines.
@@ -48,8 +50,9 @@ func NewReport(results []Result) (*Report, error) {
 			return nil, fmt.Errorf("the result of host=%s with startTime=%v is a duplicate or of another run", result.Machine.Host, result.StartTime)
 		}
 		isSeen[result.Machine.Host] = true
+		isStarved := result.findPhase(phaseReads).StealFraction >= starvedStealFraction
 		for index := range result.Samples {
-			result.Samples[index].readerHost = result.Machine.Host
+			result.Samples[index].readerHost, result.Samples[index].isReaderStarved = result.Machine.Host, isStarved
 			all = append(all, &result.Samples[index])
 		}
 	}
@@ -107,6 +110,9 @@ func (r *Report) writeLatencies(table io.Writer) {
 		}
 		for region, name := range testnet.RegionNames {
 			writeLatencyRow(table, " "+name, reads.selectSamples(func(s *sample) bool { return s.Region == region }))
+		}
+		if others := reads.selectSamples(func(s *sample) bool { return !s.isReaderStarved }); len(others) < len(reads) {
+			writeLatencyRow(table, " without starved readers", others)
 		}
 		r.writePhases(table, reads)
 	}

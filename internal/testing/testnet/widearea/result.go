@@ -39,8 +39,9 @@ type sample struct {
 	Causes causeTimes
 	// Requests describes the requests of some slow reads.
 	Requests string
-	// readerHost is set by [NewReport].
-	readerHost string
+	// readerHost and isReaderStarved are set by [NewReport].
+	readerHost      string
+	isReaderStarved bool
 }
 
 // Result is what one machine measured in one run.

@@ -67,7 +67,7 @@ func (m *Mesh) Run(ctx context.Context, scenario Scenario, outputDirectory strin
 	err = errors.Join(os.MkdirAll(outputDirectory, 0o755), r.planLoad())
 	if !r.IsPeer {
 		endPhase := beginPhase(phaseSettle)
-		result.addWarning(r.waitUntilSettled(ctx))
+		result.addWarning(errors.Join(r.convertSybils(ctx), r.waitUntilSettled(ctx)))
 		result.Phases = append(slices.Clone(m.Phases), endPhase())
 	}
 	if _, _, err := r.waitAtBarrier(ctx, fmt.Sprint("settled ", scenario), r.SettleTimeout+arrivalTimeout, nil, err); err != nil {
@@ -161,7 +161,8 @@ func (r *run) waitForSampleHolders(ctx context.Context) error {
 	}
 	near := r.state.Select(func(server testnet.Server) bool { return server.RegionIndex() == 0 })
 	topology := r.state.Topology
-	return testnet.WaitForHolders(ctx, near[:1], ids, min(topology.OperatorCount, topology.Policy().HolderCount))
+	// The Sybils' operator may hold one copy, and be unverified.
+	return testnet.WaitForHolders(ctx, near[:1], ids, min(topology.OperatorCount, topology.Policy().HolderCount-min(1, topology.SybilServerCount)))
 }
 
 // prepareArchive fetches a current archive file, as a user would, and publishes the crowd's file.
