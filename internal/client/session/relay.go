@@ -11,9 +11,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
-// maxRelayFetchBytes bounds the unpopular files that a relay fetches, since their bytes are then sent twice.
-// See journal/relayed-lookups.md.
-const maxRelayFetchBytes = 256 << 10
+// selectRelayFetchBytes bounds the unpopular files that a relay fetches, since their bytes are then sent twice.
+// A new client gains more by that, since it has no connection to a holder. See journal/shard-hints.md.
+func selectRelayFetchBytes(c *Client) int64 {
+	if c.Holders.Load() == nil {
+		return schedule.PieceSize
+	}
+	return 256 << 10
+}
 
 // PlanRelay makes plan, the lookup of a read of the whole live file of reference, ask for the bytes too. path is
 // empty if reference is a hash. lifetime must end with the read, which closes the responses that it has not used.
