@@ -61,7 +61,13 @@ func (h *hintTables) findTable(tree manifest.Tree, path string) (shardhint.Table
 	if table.get == nil {
 		return nil, nil
 	}
-	return table.get()
+	built, err := table.get()
+	if err != nil {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.tables.Remove(subtree.FirstKey)
+	}
+	return built, err
 }
 
 // pausingSource is the source of one build.
