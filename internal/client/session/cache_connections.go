@@ -4,47 +4,67 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// connectionsPerLookup keeps the connections of a reader in proportion to its scattered reads.
-const connectionsPerLookup = 4
+const (
+	// maxOpeningCount connections are opened at once, so a reader whose own link or CPU is slow opens few.
+	maxOpeningCount = 2
+	// openingTimeout outlasts the second after which the scheduler takes a silent server for down.
+	openingTimeout = 1500 * time.Millisecond
+)
 
-// cacheConnections selects the caches that a reader contacts before it needs them. Its lookups go to all caches of its region,
-// and each first one would otherwise wait for a handshake, or for the timeout of a server that is down.
+// cacheConnections contacts the caches of a reader's region before a read needs them. Lookups go to all of them,
+// and each first one would otherwise wait for a handshake, or for a server that is down. See journal/shard-hints.md.
 type cacheConnections struct {
-	mutex        sync.Mutex
-	selectedURLs map[string]bool
+	mutex         sync.Mutex
+	contactedURLs map[string]bool
+	openingCount  int
 }
 
-// selectNext returns up to connectionsPerLookup of caches that no earlier call has returned.
-func (c *cacheConnections) selectNext(caches []download.Mirror) (selected []download.Mirror) {
+// openNext contacts, in the background, at most one of caches that no earlier call has.
+func (c *cacheConnections) openNext(client *Client, caches []download.Mirror) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.selectedURLs) >= len(caches) {
-		return nil
+	if len(c.contactedURLs) >= len(caches) || c.openingCount == maxOpeningCount {
+		return
 	}
-	if c.selectedURLs == nil {
-		c.selectedURLs = map[string]bool{}
+	if c.contactedURLs == nil {
+		c.contactedURLs = map[string]bool{}
 	}
-	firstIndex := rand.IntN(len(caches))
-	for offset := 0; offset < len(caches) && len(selected) < connectionsPerLookup; offset++ {
-		if cache := caches[(firstIndex+offset)%len(caches)]; !c.selectedURLs[cache.URL] {
-			c.selectedURLs[cache.URL], selected = true, append(selected, cache)
-		}
+	index := rand.IntN(len(caches))
+	for c.contactedURLs[caches[index].URL] { // The URLs of a holder map are distinct, so one is new.
+		index = (index + 1) % len(caches)
 	}
-	return selected
+	c.contactedURLs[caches[index].URL] = true
+	c.openingCount++
+	client.StartBackground(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, openingTimeout)
+		defer cancel()
+		// The query leaves an idle connection, and shows the scheduler whether the server responds.
+		_, _ = askOneServer(ctx, client, caches[index], protocol.Query{Pinned: true}, 0)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.openingCount--
+	})
 }
 
-// openConnection leaves an idle connection to mirror. It sends an empty query, so that the scheduler learns whether mirror responds.
-func openConnection(ctx context.Context, downloader *download.Downloader, mirror download.Mirror) {
-	const maxEmptyAnswerBytes = 1 << 10
-	route := formatQueryRoute(signing.Encode(protocol.Query{Pinned: true}))
-	send := func(ctx context.Context, call *download.Call) ([]byte, error) {
-		return call.Get(ctx, route, maxEmptyAnswerBytes)
+// askOneServer returns the unverified answer of mirror, and asks no other. serviceTime is that of [download.Lookup].
+func askOneServer(ctx context.Context, c *Client, mirror download.Mirror, query protocol.Query, serviceTime time.Duration) (answer protocol.Answer, err error) {
+	send := func(ctx context.Context, call *download.Call) (protocol.Answer, error) {
+		data, _, err := c.callQuery(ctx, &Server{URL: mirror.URL, Call: call}, signing.Encode(query), &PendingQuery{query: query})
+		if err != nil {
+			return protocol.Answer{}, err
+		}
+		return protocol.ParseAnswer(data)
 	}
-	_ = download.Ask(ctx, downloader, download.Lookup{Mirrors: []download.Mirror{mirror}}, send, func([]byte) int { return 0 }) // The scheduler has the failure.
+	err = download.Ask(ctx, c.Downloader, download.Lookup{Mirrors: []download.Mirror{mirror}, ServiceTime: serviceTime}, send, func(received protocol.Answer) int {
+		answer = received
+		return 0
+	})
+	return answer, err
 }

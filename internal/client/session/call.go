@@ -105,16 +105,12 @@ func (c *Client) callQuery(ctx context.Context, target *Server, query []byte, pe
 		answer, err = c.CallTarget(ctx, target, http.MethodPost, protocol.QueryRoute+"?"+parameters, query, maxBytes)
 		return answer, nil, err
 	}
-	route := formatQueryRoute(query) + "?"
+	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?"
 	if pending.Plan.relayLifetime != nil && c.mayRelay(target.Call.Mirror) {
 		return target.Call.GetWithRelay(ctx, pending.Plan.relayLifetime, route+protocol.FormatRelayParameters(selectRelayFetchBytes(c)), maxBytes)
 	}
 	answer, err = target.Call.Get(ctx, route+parameters, maxBytes)
 	return answer, nil, err
-}
-
-func formatQueryRoute(encodedQuery []byte) string {
-	return protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(encodedQuery)
 }
 
 // CallTarget is CallServer for a request that the scheduler has chosen.

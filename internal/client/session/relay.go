@@ -12,9 +12,9 @@ import (
 )
 
 // selectRelayFetchBytes bounds the unpopular files that a relay fetches, since their bytes are then sent twice.
-// A new client gains more by that, since it has no connection to a holder. See journal/shard-hints.md.
+// The first read of a client gains more by that, since it has no connection to a holder. See journal/shard-hints.md.
 func selectRelayFetchBytes(c *Client) int64 {
-	if c.Holders.Load() == nil {
+	if c.refresher.readCount.Load() <= 1 {
 		return schedule.PieceSize
 	}
 	return 256 << 10
@@ -37,9 +37,7 @@ func (c *Client) PlanRelay(lifetime context.Context, plan *AskPlan, reference, p
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		plan.preferred, region = scheduler.FindRelay(time.Now(), key, likelyHolders), scheduler.Region()
 	})
-	for _, cache := range c.connections.selectNext(holders.caches[region]) {
-		c.StartBackground(func(ctx context.Context) { openConnection(ctx, c.Downloader, cache) })
-	}
+	c.connections.openNext(c, holders.caches[region])
 }
 
 // mayRelay reports whether mirror may be asked for bytes. The archive file does not say whether a

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -23,10 +22,8 @@ const (
 	hintLifetime      = 10 * time.Minute
 	// hintRetryDelay follows a request that has brought no table.
 	hintRetryDelay = 5 * time.Second
-	// hintSourceCount caches of a region build each table, and share its readers.
-	hintSourceCount = 2
-	// hintBuildDuration postpones the request to a second server, which would build the table too.
-	hintBuildDuration = 2 * time.Second
+	// hintBuildDuration is how long a server may take to build a table before it counts as late.
+	hintBuildDuration = 5 * time.Second
 )
 
 // shardHints holds the [shardhint.Table] of each subtree in which the client has looked up a file.
@@ -90,17 +87,19 @@ func (h *shardHints) finishFetch(firstPath string, table shardhint.Table) {
 	h.tables[firstPath], h.isFetching = hintTable{table, time.Now().Add(lifetime)}, false
 }
 
-// fetchHintTable returns nil after a failure.
+// fetchHintTable returns nil after a failure. All readers of a region ask the same cache and no other, so only that builds the table.
 func fetchHintTable(ctx context.Context, c *Client, firstPath string) shardhint.Table {
-	// A server answers a pinned query of epoch 0 however far behind it is.
-	pending := &PendingQuery{query: protocol.Query{Pinned: true, HintPath: firstPath}, Plan: AskPlan{ExpectedDuration: hintBuildDuration}}
-	key := sha256.Sum256(append([]byte(firstPath), byte(rand.IntN(hintSourceCount))))
+	var source *download.Mirror
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-		pending.Plan.preferred = scheduler.FindRelay(time.Now(), key, nil)
+		source = scheduler.FindRelay(time.Now(), sha256.Sum256([]byte(firstPath)), nil)
 	})
-	result, err := c.AskPending(ctx, pending)
-	if err != nil || len(result.Answer.ShardHints) > shardhint.MaxTableBytes {
+	if source == nil {
 		return nil
 	}
-	return result.Answer.ShardHints
+	// A server answers a pinned query of epoch 0 however far behind it is.
+	answer, err := askOneServer(ctx, c, *source, protocol.Query{Pinned: true, HintPath: firstPath}, hintBuildDuration)
+	if err != nil || len(answer.ShardHints) > shardhint.MaxTableBytes {
+		return nil
+	}
+	return answer.ShardHints
 }

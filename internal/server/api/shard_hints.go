@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	maxHintTableCount = 16
-	// hintTableLifetime is how long a table is sent although epochs change its subtree.
+	maxHintTableCount = 64
+	// hintTableLifetime is how long a table is sent even if epochs change its subtree.
 	hintTableLifetime = 5 * time.Minute
-	// One table takes about 0.1 s of CPU time. A server builds hintBuildBurstCount at once, and then one in hintBuildInterval.
-	hintBuildBurstCount = 4
-	hintBuildInterval   = time.Second
+	// One table takes 0.1 to 0.5 s of CPU time. A server builds hintBuildBurstCount at once, and then one in hintBuildInterval.
+	hintBuildBurstCount = 3
+	hintBuildInterval   = 4 * time.Second
 	// A build sleeps for hintPauseDuration after each hintPausePageCount pages, which take about as long.
 	// With one core, Go would otherwise poll the server's sockets only every 10 ms.
 	hintPausePageCount = 32
@@ -34,7 +34,8 @@ type hintTables struct {
 }
 
 type hintTable struct {
-	startedAt time.Time
+	startedAt   time.Time
+	subtreeHash signing.Hash
 	// get builds the table in its first call.
 	get func() (shardhint.Table, error)
 }
@@ -52,9 +53,10 @@ func (h *hintTables) findTable(tree manifest.Tree, path string) (shardhint.Table
 	}
 	h.mutex.Lock()
 	table, ok := h.tables.Get(subtree.FirstKey)
-	if (!ok || time.Since(table.startedAt) > hintTableLifetime) && h.builds.Allow() {
+	isOutdated := table.subtreeHash != subtree.Hash && time.Since(table.startedAt) > hintTableLifetime
+	if (!ok || isOutdated) && h.builds.Allow() {
 		tree = manifest.Tree{Root: subtree.Hash, Source: &pausingSource{PageSource: tree.Source}}
-		table = hintTable{time.Now(), sync.OnceValues(func() (shardhint.Table, error) { return shardhint.Build(tree) })}
+		table = hintTable{time.Now(), subtree.Hash, sync.OnceValues(func() (shardhint.Table, error) { return shardhint.Build(tree) })}
 		h.tables.Add(subtree.FirstKey, table)
 	}
 	h.mutex.Unlock()

@@ -9,17 +9,26 @@ import (
 // assumedRelayBytes stands for the size of a file, which only its lookup reveals.
 const assumedRelayBytes = PieceSize / 2
 
+// cacheTimeFactors multiply the predictions of the best-ranked caches. The first may have to fetch the file.
+// The second is for a first that is far slower, as one that trickles is: otherwise readers would fill both.
+var cacheTimeFactors = [...]time.Duration{2, 16}
+
 // FindRelay returns the server of the reader's region that is predicted to send a small file first, or nil. That is
-// one of likelyHolders, or the usable cache that ranks first for key. A distant server would delay a large file's lookup.
+// one of likelyHolders, or a usable cache that ranks first for key. A distant server would delay a large file's lookup.
 func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mirror) (best *Mirror) {
 	isUsable := func(mirror *Mirror) bool {
 		return mirror.Verified && !s.isBlocked(mirror) && s.findServer(mirror).isHealthy(now)
 	}
 	bestTime, region := never, s.Region()
+	factors := cacheTimeFactors[:]
 	for cache := range RankCaches(s.spreads.caches[region], key, 0) {
-		if source := s.findServer(cache); isUsable(cache) {
-			// It may fetch the file first, and it relays no large one that it lacks.
-			best, bestTime = cache, 2*predictRelayTime(now, s, source)
+		if !isUsable(cache) {
+			continue
+		}
+		if relayTime := factors[0] * min(predictRelayTime(now, s, s.findServer(cache)), maxUncheckedTime); relayTime < bestTime {
+			best, bestTime = cache, relayTime
+		}
+		if factors = factors[1:]; len(factors) == 0 {
 			break
 		}
 	}

@@ -1,0 +1,36 @@
+package schedule
+
+import (
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+func TestRelayIsANearFastHolderOrElseACacheThatDoesNotTrickle(t *testing.T) {
+	f, caches, remote := newFixture(), newMirrors("eu", 6), newMirrors("us", 1)
+	for index := range caches {
+		caches[index].ID[0], caches[index].Operator, caches[index].LinkMbit = byte(index), index, 500
+	}
+	slowHolder := caches[5]
+	slowHolder.LinkMbit, caches, f.initialWindowBytes = 50, caches[:5], largestWindowBytes
+	f.AssumeRoundTrip("eu", testRoundTrip)
+	f.AssumeRoundTrip("us", testRoundTrip*3/2)
+	f.SetCaches(SelectCaches(caches))
+	var ranked []Mirror
+	for cache := range RankCaches(caches, content.ID{}, 0) {
+		ranked = append(ranked, *cache)
+	}
+	checkRelay := func(name string, holders []Mirror, expected Mirror) {
+		t.Helper()
+		if actual := f.FindRelay(f.now, content.ID{}, holders); actual == nil || actual.URL != expected.URL {
+			t.Errorf("%s: FindRelay = %+v, expected url=%s", name, actual, expected.URL)
+		}
+	}
+	checkRelay("no hint", nil, ranked[0])
+	checkRelay("near holder", []Mirror{remote[0], slowHolder, ranked[4]}, ranked[4])
+	checkRelay("distant or slow holders", []Mirror{remote[0], slowHolder}, ranked[0])
+	for range 2 {
+		f.findServer(&ranked[0]).recordRate(f.now, requestBytes, false)
+	}
+	checkRelay("trickling cache", nil, ranked[1])
+}
