@@ -1,10 +1,12 @@
 package certificate
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -160,8 +162,12 @@ func (p Position) judgeCertificates(archiveID signing.Hash, chain Chain, isFork 
 		if other.Header.RecordHash != p.Header.RecordHash || !p.conflictsWith(other.Header, isExcluded) || other.Verify(archiveID, keys) != nil {
 			continue
 		}
+		proven := other.Commits
+		if !hasOnlyKnownKeys(p, keys, proven.Aggregate) {
+			proven.Aggregate = nil
+		}
 		for index, voter := range keys.Voters {
-			if HasSigner(other.Commits, uint32(index)) && slices.Contains(p.Voters, voter) {
+			if HasSigner(proven, uint32(index)) && slices.Contains(p.Voters, voter) {
 				signers[voter] = true
 			}
 		}
@@ -173,6 +179,27 @@ func (p Position) judgeCertificates(archiveID signing.Hash, chain Chain, isFork 
 		}
 	}
 	return decision
+}
+
+// hasOnlyKnownKeys reports whether own has the same aggregation key as keys for each signer of combined, which keys verify.
+// Only then does combined prove a signature of any voter: another history can assign any key to a voter, and one key
+// without a proof of possession can cancel all others.
+func hasOnlyKnownKeys(own Position, keys membership.VoterKeys, combined *aggregate.Signature) bool {
+	known := map[signing.PublicKey]aggregate.PublicKey{}
+	if own.Members != nil {
+		for _, server := range own.Members.Servers {
+			known[server.Key] = server.AggregationKey
+		}
+	}
+	for index, key := range own.AggregationKeys[:min(len(own.AggregationKeys), len(own.Voters))] {
+		known[own.Voters[index]] = key
+	}
+	for index, voter := range keys.Voters {
+		if combined.HasSigner(uint32(index)) && !bytes.Equal(keys.AggregationKeys[index], known[voter]) {
+			return false
+		}
+	}
+	return true
 }
 
 // conflictsWith reports whether header, which has the own record, is provably neither an ancestor nor a descendant.
