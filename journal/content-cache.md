@@ -70,6 +70,20 @@ A lookup first asked a mirror for the newest epoch through the gateway, also und
 
 `get -r` of `large`, `mixed` and `chunks` took 2.5, 1.8 and 1.1 s from the mirrors, 3.5, 1.6 and 2.0 s through a cold gateway, and 0.85, 0.31 and 0.67 s through a warm one, in single runs.
 
+## The gateway, before and after
+
+242c180e and c125bb56 ran alternately on 32 vCPUs with nothing else in the guest, with one seed for each pair. The host was busy: the vCPUs waited 0.5 to 588 s in a run.
+
+| | Before | After |
+|---|---|---|
+| Warm random ranges, over nginx | 1.26, 1.18, 1.59 | 0.98, 1.23, 1.14 |
+| 1,000 cold sequential ranges, s | 2.55, 1.48, 2.29 | 1.47, 0.83, 1.44 |
+| rclone, `chunks`, s | 24.1, 10.9, 12.2 | 13.1, 9.6, 12.1 |
+| `get -r`, `chunks`, s | 5.2, 1.8, 1.4 | 1.7, 1.4, 1.8 |
+
+Only the sequential ranges differ by more than the noise. The earlier code also met 1.5 times nginx in two of three runs there, and on the loaded machine the new one took 1.1 to 2.1 times.
+A range of 64 KiB used to take two writes, since its header and body exceeded a buffer of 64 KiB. It takes one now. That change was not timed alone.
+
 ## What stands in the way
 
 - A cached file through a new mount takes 0.67 s for 1 GiB, where a local file takes 0.15 s. The store is not the limit: the reader's thread is busy with the kernel's pages of 4 KiB.
