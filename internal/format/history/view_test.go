@@ -177,3 +177,26 @@ func FuzzCollectView(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkLargeView merges nine full logs of 1,300 servers, and measures the availability of each.
+func BenchmarkLargeView(b *testing.B) {
+	servers, events := createServers(1300), []Event{{Kind: report.EventObserverStarted}}
+	for index := range maxServerEventCount {
+		kind := []report.EventKind{report.EventServerLeft, report.EventServerReturned}[index/len(servers)%2]
+		events = append(events, Event{UnixMilli: origin.UnixMilli() + int64(index)*60, Kind: kind, Server: servers[index%len(servers)].ID})
+	}
+	logs := map[signing.PublicKey][]byte{}
+	for _, server := range servers[:MaxObserverCount] {
+		logs[server.ID] = Log{Observer: server.ID, UntilMilli: origin.Add(time.Hour * 2).UnixMilli(), Events: events}.Encode()
+	}
+	for b.Loop() {
+		view := CollectView(Query{Servers: servers, Policy: membership.DefaultPolicy(), Since: origin, Now: origin.Add(2 * time.Hour),
+			FetchLog: func(server report.Server, _ string) ([]byte, error) { return logs[server.ID], nil }})
+		for _, server := range servers {
+			view.BuildTimeline(server.ID)
+		}
+		if len(view.Events.Events) < maxServerEventCount-len(servers) {
+			b.Fatalf("eventCount = %d", len(view.Events.Events))
+		}
+	}
+}
