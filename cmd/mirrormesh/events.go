@@ -97,6 +97,6 @@ func joinServerNames(servers []report.ServerName) string {
 
 func printMissingServers(output io.Writer, label string, servers []report.MissingServer) {
 	for _, server := range servers {
-		printLine(output, "%s %s: %s", label, escapeText(server.ServerName.String()), escapeText(server.Reason))
+		printLine(output, "%s %s: %s", label, escapeText(server.String()), escapeText(server.Reason))
 	}
 }
