@@ -87,3 +87,24 @@ func TestFalseShardHintsFailNoRead(t *testing.T) {
 		}
 	}
 }
+
+func TestHedgedLookupAsksForNoBytes(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(generateFiles("tree", 3000))
+	reader := openReader(t, mesh, client.Options{})
+	warmUp(t, mesh, reader, formatScatteredPath(0))
+	reader.RefreshHolderMap(t.Context())
+	var relayRequestCount atomic.Int64
+	setFaults(mesh.Servers, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		if _, isRelayRequest := protocol.ParseRelayParameters(request.URL.RawQuery); isRelayRequest && relayRequestCount.Add(1) == 1 {
+			pauseRequest(writer, request, honest)
+			return
+		}
+		honest.ServeHTTP(writer, request)
+	})
+	checkRead(t, reader, formatScatteredPath(20), []byte(formatScatteredPath(20)))
+	if actual := relayRequestCount.Load(); actual > 1 {
+		t.Errorf("relayRequestCount=%d, expected at most 1", actual)
+	}
+}

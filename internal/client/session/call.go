@@ -106,7 +106,7 @@ func (c *Client) callQuery(ctx context.Context, target *Server, query []byte, pe
 		return answer, nil, err
 	}
 	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?"
-	if pending.Plan.relayLifetime != nil && c.mayRelay(target.Call.Mirror) {
+	if c.mayRelay(pending.Plan, target.Call.Mirror) {
 		return target.Call.GetWithRelay(ctx, pending.Plan.relayLifetime, route+protocol.FormatRelayParameters(selectRelayFetchBytes(c)), maxBytes)
 	}
 	answer, err = target.Call.Get(ctx, route+parameters, maxBytes)

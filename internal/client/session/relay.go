@@ -37,12 +37,20 @@ func (c *Client) PlanRelay(lifetime context.Context, plan *AskPlan, reference, p
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		plan.preferred, region = scheduler.FindRelay(time.Now(), key, likelyHolders), scheduler.Region()
 	})
+	if plan.preferred == nil {
+		plan.relayLifetime = nil
+		return
+	}
 	c.connections.openNext(c, holders.caches[region])
 }
 
 // mayRelay reports whether mirror may be asked for bytes. The archive file does not say whether a
 // seed is verified, so one is asked only while its answer is also the only source of the holders.
-func (c *Client) mayRelay(mirror *download.Mirror) bool {
+// A hedge asks for none: the reader's own link may be what delays the first response.
+func (c *Client) mayRelay(plan AskPlan, mirror *download.Mirror) bool {
+	if plan.relayLifetime == nil || (plan.preferred != nil && plan.preferred.URL != mirror.URL) {
+		return false
+	}
 	return mirror.Verified && (mirror.ID != signing.PublicKey{} || c.Holders.Load() == nil)
 }
 

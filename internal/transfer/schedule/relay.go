@@ -6,8 +6,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// assumedRelayBytes stands for the size of a file, which only its lookup reveals.
-const assumedRelayBytes = PieceSize / 2
+const (
+	// assumedRelayBytes stands for the size of a file, which only its lookup reveals.
+	assumedRelayBytes = PieceSize / 2
+	// A reader has a backlog once a job has waited for minBacklogDelay beyond its turn.
+	minBacklogDelay = 100 * time.Millisecond
+)
 
 // cacheTimeFactors multiply the predictions of the best-ranked caches. The first may have to fetch the file.
 // The second is for a first that is far slower, as one that trickles is: otherwise readers would fill both.
@@ -15,7 +19,12 @@ var cacheTimeFactors = [...]time.Duration{2, 16}
 
 // FindRelay returns the server of the reader's region that is predicted to send a small file first, or nil. That is
 // one of likelyHolders, or a usable cache that ranks first for key. A distant server would delay a large file's lookup.
+//
+// A reader with a backlog gets nil, since relayed bytes arrive before their job is admitted.
 func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mirror) (best *Mirror) {
+	if waiting := s.queue.waiting; len(waiting) > 0 && now.Sub(waiting[0].turn) > minBacklogDelay {
+		return nil
+	}
 	isUsable := func(mirror *Mirror) bool {
 		return mirror.Verified && !s.isBlocked(mirror) && s.findServer(mirror).isHealthy(now)
 	}

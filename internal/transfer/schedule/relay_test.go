@@ -34,3 +34,19 @@ func TestRelayIsANearFastHolderOrElseACacheThatDoesNotTrickle(t *testing.T) {
 	}
 	checkRelay("trickling cache", nil, ranked[1])
 }
+
+func TestReaderWithABacklogHasNoRelay(t *testing.T) {
+	f, caches := newFixture(), newMirrors("eu", 2)
+	f.AssumeRoundTrip("eu", testRoundTrip)
+	f.SetCaches(SelectCaches(caches))
+	for len(f.queue.waiting) == 0 {
+		f.startJob(newPieceTask(PieceSize), newMirrors("holder", 1))
+	}
+	if f.FindRelay(f.now, content.ID{}, nil) == nil {
+		t.Error("FindRelay = nil for a job that has just begun to wait, expected a cache")
+	}
+	f.advance(2 * minBacklogDelay)
+	if actual := f.FindRelay(f.now, content.ID{}, caches); actual != nil {
+		t.Errorf("FindRelay = %+v, expected nil", actual)
+	}
+}
