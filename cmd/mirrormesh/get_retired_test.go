@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 )
 
 func TestRetiredFilesDoNotStopTheDownloadOfACitedEpoch(t *testing.T) {
@@ -52,4 +54,18 @@ func TestListingsAndExportsOfAPastEpochMarkARetiredFile(t *testing.T) {
 	info, err := os.ReadFile("bag/bag-info.txt")
 	f.checkNoError(err)
 	f.checkContains(string(info), "Retired-File: 2 data/interview\n")
+}
+
+func TestWhollyRetiredDirectoryIsRetiredInEveryReader(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"retired/a": {1}, "retired/sub/b": {2}, "deleted/c": {3}, "kept": {4}})
+	f.run(exitSuccess, "get", "-r", "retired", "-o", "copy")
+	f.Source.Retire("personal data", "retired/a", "retired/sub/b")
+	f.Source.Apply(changesettest.Delete(f.Source.Tree(), "deleted/c"))
+	for _, command := range []string{"get -o copy -r", "get -o copy --include a", "ls", "ls -r", "du", "export sha256sum", "verify copy --as", "get -o copy -r --delete"} {
+		f.checkContains(f.run(exitRetired, append(strings.Fields(command), "retired")...), "personal data")
+		f.run(exitNotFound, append(strings.Fields(command), "deleted")...)
+		f.run(exitNotFound, append(strings.Fields(command), "retire")...)
+	}
+	f.checkTree("copy", map[string][]byte{})
 }

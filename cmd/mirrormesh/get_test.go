@@ -47,10 +47,10 @@ func TestGetWithDeleteEmptiesTheCopyOfARetiredDirectory(t *testing.T) {
 			t.Errorf("files=%q in %s, expected %q", actual, directory, expected)
 		}
 	}
-	f.run(exitNotFound, "get", "-r", "a", "-o", "copy")
+	f.run(exitRetired, "get", "-r", "a", "-o", "copy")
 	f.run(exitNotFound, "get", "-r", "misspelled", "-o", "copy", "--delete")
 	checkFiles("copy", "deep/first", "second")
-	f.run(exitNotFound, "get", "-r", "a", "-o", "copy", "--delete")
+	f.run(exitRetired, "get", "-r", "a", "-o", "copy", "--delete")
 	checkFiles("copy")
 
 	f.Publish(map[string][]byte{"a": {3}, "file": {4}})

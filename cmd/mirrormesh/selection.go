@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,6 +116,10 @@ func (f *selectionFlags) locate(ctx context.Context, archive *client.Client, pat
 		return found, newUsageError("%q is a file; --include, --exclude, --files-from and --skip-retired select from a directory", path)
 	} else if err == nil {
 		found.files = listFiles(file)
+	} else if errors.Is(err, client.ErrNotFound) {
+		if _, directoryErr := snapshot.Stat("."); !errors.Is(directoryErr, client.ErrNotFound) { // Every file of it may be retired.
+			err = cmp.Or(errors.Unwrap(directoryErr), err)
+		}
 	}
 	return found, found.epoch.ConvertMiss(err)
 }
