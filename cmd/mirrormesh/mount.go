@@ -83,7 +83,7 @@ func runMount(command *cobra.Command, global *globalOptions, version client.Snap
 		return fmt.Errorf("mount %q: %w", config.Directory, errors.Unwrap(err))
 	}
 	if epoch.IsUnconfirmed {
-		printLine(command.ErrOrStderr(), "warning: a path that this epoch lacks gives an I/O error; with --epoch=%d it is not found", epoch.Number)
+		printLine(command.ErrOrStderr(), "warning: a path that this epoch lacks gives an I/O error unless a confirmed epoch lacks it too; with --epoch=%d it is not found", epoch.Number)
 	}
 	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	config.OnMounted = func() error {

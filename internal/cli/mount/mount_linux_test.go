@@ -260,6 +260,38 @@ func TestUnconfirmedEpochReportsNoPathAsAbsent(t *testing.T) {
 	checkReadError(t, mountPoint, "absent", syscall.EIO)
 }
 
+func TestMissIsAbsentOnceAConfirmedEpochLacksThePathToo(t *testing.T) {
+	t.Parallel()
+	for _, hasLaterEpoch := range []bool{false, true} {
+		mesh := apitest.Start(t, 1)
+		mesh.Publish(map[string][]byte{"file": {1}, "retired": {2}})
+		mesh.Source.Retire("consent", "retired")
+		mesh.Servers[0].IsIsolated.Store(true)
+		mountPoint, _ := startMount(t, mesh, "", time.Hour)
+		checkReadError(t, mountPoint, "absent", syscall.EIO)
+		expected := syscall.ENOENT
+		if hasLaterEpoch { // The mount cannot tell whether that publish had returned before its start.
+			expected = syscall.EIO
+			mesh.Publish(map[string][]byte{"file": {3}, "later": {4}, "directory/later": {5}})
+		}
+		mesh.Servers[0].IsIsolated.Store(false)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		requireNoError(t, testnet.WaitUntil(ctx, func() error {
+			if _, err := os.Stat(mountPoint + "/absent"); !errors.Is(err, fs.ErrNotExist) {
+				return errors.Join(errors.New("expected ENOENT"), err)
+			}
+			return nil
+		}))
+		cancel()
+		checkReadError(t, mountPoint, "later", expected)
+		checkReadError(t, mountPoint, "directory/later", expected)
+		checkContent(t, mountPoint, "file", []byte{1})
+		_, err := os.Stat(mountPoint + "/retired")
+		requireNoError(t, err)
+		checkReadError(t, mountPoint, "retired", syscall.EIO)
+	}
+}
+
 func TestStopUnmountsDespiteAnOpenFile(t *testing.T) {
 	t.Parallel()
 	mesh := apitest.Start(t, 1)

@@ -13,6 +13,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"unicode/utf8"
 
@@ -36,6 +37,8 @@ type Snapshot struct {
 	client *session.Client
 	reader *cachedread.Reader
 	walk   *walkAhead
+	// confirmedEpoch is 0, or a confirmed epoch that was found after an unconfirmed Epoch.
+	confirmedEpoch *atomic.Uint64
 }
 
 // Open implements client.Client.OpenSnapshot.
@@ -55,7 +58,7 @@ func Open(ctx context.Context, c *session.Client, reader *cachedread.Reader, opt
 	}
 	epoch, err := c.SelectEpoch(ctx, options.Epoch)
 	reader.Order.RecordTree(cachedread.Tree{Directory: directory, Epoch: epoch.Number})
-	return Snapshot{ctx, epoch, directory, c, reader, new(walkAhead)}, err
+	return Snapshot{ctx, epoch, directory, c, reader, new(walkAhead), new(atomic.Uint64)}, err
 }
 
 // Walk implements client.Snapshot.Walk.
@@ -141,7 +144,7 @@ func (s Snapshot) ReadDir(name string) (entries []fs.DirEntry, _ error) {
 			return true
 		})
 	}
-	if errors.Is(err, model.ErrNotFound) {
+	if errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrUnconfirmed) {
 		if _, err = s.describePath(name); err == nil {
 			err = syscall.ENOTDIR
 		}
@@ -172,20 +175,51 @@ func (s Snapshot) describePath(name string) (*fileInfo, error) {
 	if err != nil {
 		return nil, err
 	}
-	info := &fileInfo{name: path.Base(name)}
+	file, err := findPath(s, archivePath, s.Epoch.Number)
+	if s.Epoch.IsUnconfirmed && isMiss(err) {
+		err = confirmMiss(s, archivePath, err)
+	}
+	return &fileInfo{path.Base(name), file}, err
+}
+
+func isMiss(err error) bool {
+	return errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrRetired)
+}
+
+// findPath returns the file at archivePath in epoch, or the zero File for a directory.
+func findPath(s Snapshot, archivePath string, epoch uint64) (file model.File, _ error) {
 	var fileErr error
-	if name != "." && s.Epoch.Number > 0 {
-		info.file, fileErr = read.ResolvePath(s.Context, s.client, archivePath, s.Epoch.Number)
-		if !errors.Is(fileErr, model.ErrNotFound) && !errors.Is(fileErr, model.ErrRetired) {
-			return info, fileErr
+	if archivePath != s.Directory && epoch > 0 {
+		if file, fileErr = read.ResolvePath(s.Context, s.client, archivePath, epoch); !isMiss(fileErr) {
+			return file, fileErr
 		}
 	}
 	// A directory may have taken the path of a retired file.
-	err = listing.ScanDirectory(s.Context, s.client, s.Epoch, listing.Directory{Path: archivePath}, func(model.Child) bool { return false })
+	err := listing.ScanDirectory(s.Context, s.client, model.Epoch{Number: epoch}, listing.Directory{Path: archivePath}, func(model.Child) bool { return false })
 	if errors.Is(err, model.ErrNotFound) {
-		err = cmp.Or(listing.CheckRetiredDirectory(s.Context, s.client, archivePath, s.Epoch.Number), fileErr, err)
+		err = cmp.Or(listing.CheckRetiredDirectory(s.Context, s.client, archivePath, epoch), fileErr, err)
 	}
-	return info, err
+	return file, err
+}
+
+// confirmMiss returns miss, the result of findPath in the unconfirmed epoch of s, if a confirmed epoch has the same result.
+// That epoch has every change that had returned when s was opened.
+func confirmMiss(s Snapshot, archivePath string, miss error) error {
+	if s.confirmedEpoch.Load() == 0 {
+		newest, err := s.client.Refresh(s.Context)
+		if err != nil {
+			return s.Epoch.ConvertMiss(miss)
+		}
+		s.confirmedEpoch.CompareAndSwap(0, newest.Number)
+	}
+	_, err := findPath(s, archivePath, s.confirmedEpoch.Load())
+	switch {
+	case err != nil && !isMiss(err):
+		return err
+	case err != nil && errors.Is(err, model.ErrRetired) == errors.Is(miss, model.ErrRetired):
+		return miss
+	}
+	return s.Epoch.ConvertMiss(miss)
 }
 
 // newPathError returns nil if err is nil.
