@@ -83,7 +83,7 @@ func runRevert(command *cobra.Command, global *globalOptions, flags revertFlags,
 			return &client.RetiredError{File: file}
 		}
 	}
-	options := client.PublishOptions{Replace: true, DryRun: flags.dryRun, MaxListedCount: maxPrintedFileCount}
+	options := client.PublishOptions{Replace: true, RevertsVersions: true, DryRun: flags.dryRun, MaxListedCount: maxPrintedFileCount}
 	if info.IsDir() {
 		options.Directory, options.Delete, path = path+"/", true, formatDirectoryPrefix(path+"/")
 		if len(isRetired) > 0 {

@@ -163,19 +163,13 @@ func (v *publicationVerifier) proveChange(ctx context.Context, path string) (boo
 		return false, nil //nolint:nilerr // The server's answer is false.
 	}
 	header := v.client.Checkpoint().Header
-	findEntry := func(epoch uint64) (manifest.Entry, error) {
-		proof, err := v.client.LookupPaths(ctx, header, []string{path}, min(epoch, header.Epoch))
-		if err != nil {
-			return manifest.Entry{}, err
-		}
-		return proof.Entries[0], nil
-	}
 	operations, err := listOperationsAt(ctx, v, path)
 	if err != nil {
 		return false, err
 	}
 	for _, operation := range operations {
-		if entry, err := findEntry(operation.LookupEpoch()); err != nil || !isPending(operation, entry) {
+		proof, err := v.client.LookupPaths(ctx, header, []string{path}, min(operation.LookupEpoch(), header.Epoch))
+		if err != nil || !isPending(operation, proof.Entries[0]) {
 			return err == nil, err
 		}
 	}
@@ -183,8 +177,13 @@ func (v *publicationVerifier) proveChange(ctx context.Context, path string) (boo
 	if precondition == nil || !precondition.CoversPath(path) {
 		return false, nil
 	}
-	entry, err := findEntry(manifest.NewestEpoch)
-	return max(entry.AddedEpoch, entry.EndedEpoch()) > precondition.Epoch, err
+	isViolated := false
+	changes := protocol.Scan{Ranges: []manifest.PathRange{manifest.NewPathRange(path, path)}, ChangedOnly: true}
+	err = listing.ScanManifest(ctx, v.client, protocol.Query{Scan: &changes, AsOf: min(precondition.Epoch, header.Epoch)}, func(entry manifest.Entry) bool {
+		isViolated = precondition.IsViolatedBy(entry)
+		return !isViolated
+	})
+	return isViolated, err
 }
 
 // isPending reports whether operation can still apply to entry, the version at its lookup epoch.

@@ -61,7 +61,11 @@ func (p *publication) reportUnchanged(_ context.Context, _ *batchWindow, part []
 // buildFinalBody returns the publication that completes the plan, without its operations, which have operationBytes.
 func (p *publication) buildFinalBody(operationBytes int) changeset.Publication {
 	publisher, _, _ := p.members.FindPublisher(p.key.Public())
-	return changeset.Publication{Precondition: p.summary.scope.buildPrecondition(publisher, p.planEpoch, max(minFilterBytes, maxChangeOperationBytes-operationBytes))}
+	precondition := p.summary.scope.buildPrecondition(publisher, p.planEpoch, max(minFilterBytes, maxChangeOperationBytes-operationBytes))
+	if precondition != nil {
+		precondition.CountsRetirements = p.options.RevertsVersions
+	}
+	return changeset.Publication{Precondition: precondition}
 }
 
 // saveAdditions certifies each batch of new paths by itself, and plans the remainder.

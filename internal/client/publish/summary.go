@@ -36,9 +36,11 @@ func (s *planSummary) addPart(part []*plannedFile) {
 			continue
 		}
 		s.addOutcome(file)
+		if !file.isPending || s.options.RevertsVersions {
+			s.scope.addPath(file.Path)
+		}
 		switch {
 		case !file.isPending:
-			s.scope.addPath(file.Path)
 		case s.isLarge || s.used.reaches(singleLimits):
 			s.pending, s.isLarge = nil, true
 		default:

@@ -14,8 +14,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
-// checkSources is checkSourceSizes for every source file.
+// checkSources is checkSourceSizes for every source file. A stored version has a fixed size, and the voters judge its retirement.
 func (p *publication) checkSources(ctx context.Context) error {
+	if p.options.RevertsVersions {
+		return nil
+	}
 	batches := newBatcher(partLimits, measureFile, func(files []*plannedFile) error { return checkSourceSizes(ctx, listItems(files)) })
 	for source, err := range p.sources.files {
 		if err == nil {

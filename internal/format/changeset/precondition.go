@@ -31,6 +31,13 @@ type Precondition struct {
 	// Exclusions are glob patterns. A path that matches one is not covered, unless it is in Filter. They need format 4.
 	Exclusions []string    `cbor:"3,keyasint,omitempty"`
 	Filter     *PathFilter `cbor:"4,keyasint,omitempty"`
+	// CountsRetirements makes the retirement of a version that had already ended a change too. It needs format 4.
+	CountsRetirements bool `cbor:"5,keyasint,omitempty"`
+}
+
+// IsViolatedBy reports whether entry, a version of a covered path, has changed after Epoch.
+func (p *Precondition) IsViolatedBy(entry manifest.Entry) bool {
+	return max(entry.AddedEpoch, entry.EndedEpoch()) > p.Epoch || (p.CountsRetirements && entry.RetiredEpoch > p.Epoch)
 }
 
 // IsValidExclusion reports whether pattern may be one of the Exclusions of a [Precondition].
@@ -118,9 +125,13 @@ func (s State) checkPrecondition(signer signing.PublicKey, precondition *Precond
 		if err := precondition.validateFence(publisher.ListRanges()); err != nil {
 			return err
 		}
+	} else if precondition.CountsRetirements {
+		return newRejection(CodeInvalid, "", "a precondition that counts retirements needs format=4; run `mirrormesh admin upgrade` first")
 	}
 	for _, paths := range precondition.Ranges {
-		path, err := s.Tree.FindChangedPath(paths, precondition.Epoch, func(path string) bool { return precondition.isExcluded(path, s.budget) })
+		path, err := s.Tree.FindChangedPath(paths, precondition.Epoch, func(entry manifest.Entry) bool {
+			return precondition.IsViolatedBy(entry) && !precondition.isExcluded(entry.Path, s.budget)
+		})
 		if err != nil {
 			return err
 		}

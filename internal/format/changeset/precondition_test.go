@@ -67,6 +67,8 @@ func TestPreconditionIsJudgedAgainstTheParentEpoch(t *testing.T) {
 		"unchanged paths":              {newPrecondition(1, unchanged), ""},
 		"change at the end of a range": {newPrecondition(1, manifest.PathRange{End: "directory/c"}), ""},
 		"retirement of an old version": {newPrecondition(2, root), ""},
+		"counted retirement":           {&changeset.Precondition{Epoch: 2, Ranges: []manifest.PathRange{root}, CountsRetirements: true}, changeset.CodePrecondition},
+		"earlier counted retirement":   {&changeset.Precondition{Epoch: 3, Ranges: []manifest.PathRange{root}, CountsRetirements: true}, ""},
 		"no range":                     {newPrecondition(3), changeset.CodeInvalid},
 		"empty range":                  {newPrecondition(3, manifest.PathRange{Start: "a", End: "a"}), changeset.CodeInvalid},
 		"descending ranges":            {newPrecondition(3, file, directory), changeset.CodeInvalid},

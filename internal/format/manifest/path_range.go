@@ -62,10 +62,10 @@ func (r PathRange) Intersect(others []PathRange) (parts []PathRange) {
 	return parts
 }
 
-// FindChangedPath returns the first of paths that is not excluded and has a version that was added or ended after afterEpoch, or "".
-func (t Tree) FindChangedPath(paths PathRange, afterEpoch uint64, isExcluded func(path string) bool) (path string, err error) {
+// FindChangedPath returns the first of paths with a version that has changed after afterEpoch and that isRelevant accepts, or "".
+func (t Tree) FindChangedPath(paths PathRange, afterEpoch uint64, isRelevant func(Entry) bool) (path string, err error) {
 	err = t.ScanSelection(Selection{Epoch: afterEpoch, ChangedOnly: true, Ranges: []PathRange{paths}}, func(entry Entry) bool {
-		if max(entry.AddedEpoch, entry.EndedEpoch()) > afterEpoch && !isExcluded(entry.Path) {
+		if isRelevant(entry) {
 			path = entry.Path
 		}
 		return path == ""
