@@ -356,11 +356,11 @@ func TestMissCostsOneLookup(t *testing.T) {
 
 func TestChangeReturnsAfterTheWaitOfAQuorum(t *testing.T) {
 	t.Parallel()
-	const wait = 2 * time.Second
-	for _, skipsWait := range []bool{false, true} {
+	for skipsWait, wait := range map[bool]time.Duration{false: 2 * time.Second, true: freshness.MaxWait} {
 		mesh, _, _ := startWritableMesh(t, certifyChange)
 		mesh.Wait.Store(int64(wait))
 		var waitsQueryCount, freshQueryCount atomic.Int64
+		var lastWaitsQueryAt atomic.Pointer[time.Time]
 		for index, server := range mesh.Servers {
 			serveWritable := server.GetFault()
 			server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
@@ -369,6 +369,7 @@ func TestChangeReturnsAfterTheWaitOfAQuorum(t *testing.T) {
 					freshQueryCount.Add(1)
 				}
 				if query.WithWaits {
+					lastWaitsQueryAt.Store(new(time.Now()))
 					waitsQueryCount.Add(1)
 				}
 				if query.WithWaits && index == 0 { // The first server denies the wait.
@@ -390,6 +391,8 @@ func TestChangeReturnsAfterTheWaitOfAQuorum(t *testing.T) {
 		if elapsed := time.Since(startedAt); waitsQueryCount.Load() == 0 || (!skipsWait && elapsed < wait) || freshQueryCount.Load() > 0 {
 			t.Errorf("noWait=%t: elapsed=%v waitsQueryCount=%d freshQueryCount=%d; expected a query for waits, the wait of %v unless noWait, and no demand for a certificate",
 				skipsWait, elapsed, waitsQueryCount.Load(), freshQueryCount.Load(), wait)
+		} else if sinceQuery := time.Since(*lastWaitsQueryAt.Load()); skipsWait && sinceQuery >= wait {
+			t.Errorf("noWait=true: Publish returned %v after its last query for waits, expected less than wait=%v", sinceQuery, wait)
 		}
 		checkMarkedRead(t, writer, "added", storedText, false)
 	}
