@@ -93,7 +93,7 @@ fuzz:
 	done
 
 update-golden:
-	go test $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*internal\/golden/ {print $$1}') -update
+	go test $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*internal\/testing\/golden/ {print $$1}') -update
 
 check: lint test
 	go mod tidy -diff
