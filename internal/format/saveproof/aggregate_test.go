@@ -2,10 +2,15 @@ package saveproof
 
 import (
 	"errors"
+	"math/big"
 	"testing"
+
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -39,6 +44,24 @@ func TestVerifyChecksAggregatedCommits(t *testing.T) {
 			q.Aggregate.Signers = append(q.Aggregate.Signers, 0)
 		},
 		"off-curve": func(_ *certificate.Chain, q *certificate.Quorum) { q.Aggregate.Sum[100] ^= 1 },
+		"unreduced": func(_ *certificate.Chain, q *certificate.Quorum) {
+			coordinate := q.Aggregate.Sum[aggregate.ShareBytes-fp.Bytes:]
+			new(big.Int).Add(new(big.Int).SetBytes(coordinate), fp.Modulus()).FillBytes(coordinate)
+		},
+		"zero-sum": func(_ *certificate.Chain, q *certificate.Quorum) { clear(q.Aggregate.Sum) },
+		"outside-subgroup": func(_ *certificate.Chain, q *certificate.Quorum) {
+			var sum curve.G2Affine
+			if err := sum.Unmarshal(q.Aggregate.Sum); err != nil {
+				t.Fatal(err)
+			}
+			torsion := curve.GeneratePointNotInG2(*new(curve.E2).SetOne())
+			q.Aggregate.Sum = sum.FromJacobian(torsion.AddMixed(&sum)).Marshal()
+		},
+		"unknown-signer": func(_ *certificate.Chain, q *certificate.Quorum) { q.Aggregate.AddSigner(5); q.Signatures = nil },
+		"prepares": func(c *certificate.Chain, q *certificate.Quorum) {
+			vote := certificate.Vote{Type: certificate.Prepare, Epoch: c.Latest.Header.Epoch, HeaderHash: c.Latest.Header.Hash()}
+			q.Aggregate = membershiptest.SignAggregate(archive, certificate.GetCheckpoint(c.Transitions[1]).VoterKeys, vote)
+		},
 		"other-epoch": func(c *certificate.Chain, q *certificate.Quorum) {
 			q.Aggregate = c.Transitions[1].Recovery.Base.Commits.Aggregate
 		},
