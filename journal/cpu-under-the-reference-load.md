@@ -23,7 +23,7 @@ Xeon virtual machine. One run of each column. Recording single processes instead
 | Votes, audits, gossip, repair and cache fills | 0.93 | 0.80 | |
 
 **My guess was wrong.** I expected allocations, copies and signatures to allow a large factor. The equipment was 44% of the total, and the product's own profile is flat:
-beside hashing and the kernel, no function has 2%. The product's code did not change between the columns. It gains a little because packets now arrive together.
+beside hashing and the kernel, no function has over 3%. The product's code did not change between the columns. It gains a little because packets now arrive together.
 
 With HTTPS at an MTU of 1,500, AES-GCM adds 0.35 ms at each end. The server loses `sendfile`, and the library has a second copy.
 
@@ -53,5 +53,5 @@ The regression was idle work: 0.19 against 0.13 cores. A request costs 166 µs a
 ## What stands in the way
 
 - The library is at 3.5 times its roofline. A read wakes it for each burst of packets, with cold CPU caches, and Go then wakes one or two further threads.
-- Three passes over each byte in the kernel are 40% of the emulation. Holding packets in a netfilter queue would avoid them, and was not tried.
+- Three passes over each byte in the kernel are a third of the emulation. Holding packets in a netfilter queue would avoid them, and was not tried.
 - 60 servers still keep 55 to 60% of 32 cores busy.

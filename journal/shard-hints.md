@@ -51,8 +51,9 @@ The lookups with a fetch or a second request fell from 88% to 20% at 12 s, and t
 | Three servers spent 9, 21 and 21% of their CPU time on tables in seconds 11 to 31 | A build reads 3,300 pages from the disk. I had timed it in memory, at 59 ms. Late requests were hedged to servers that then built the table too | One cache of a region builds a table, no request is hedged, and an unchanged table does not expire |
 | About 94,000 early connections in 3 s | Four for each lookup | One for each lookup, and two at once |
 | Small reads waited up to 1.9 s for a trickling cache, most of them after 10 s | Its distrust had ended. It still ranked first, and its measured rate set the deadline | A cache that is predicted to be 8 times slower than the next is skipped |
+| A starved reader received relayed files outside its window, and again for each hedged lookup | A lookup goes first, and counts as a small request. I found this by reading | Only the chosen server relays, and none in a backlog |
 
-These three changes have not been timed apart. Early connections gained nothing measurable among 17 caches. They stay because they find the caches that are down, which a reader among 110 would otherwise meet in a read.
+The last change alone did not end an overload of 13 clients behind one link of 700 Mbit/s: one run had 1.88 bytes sent for each byte before it, and 1.93 after. These four changes have not been timed apart. Early connections gained nothing measurable among 17 caches. They stay because they find the caches that are down, which a reader among 110 would otherwise meet in a read.
 
 ## Other round trips
 
