@@ -19,7 +19,7 @@ once the region has read the file. With 2 million entries each leaf has about on
 | And 512 KiB | 33; 214 | 38; 386 | 81, 107 | 1.083, 1.094 |
 | And 1 MiB | 32; 222 | 35; 377 | 79, 97 | 1.104, 1.112 |
 
-No limit helped in the first 10 s, whose median stayed at 46 to 54 ms: an empty cache has to fetch. Only a client's first read now uses 1 MiB, since it has no connection to a holder.
+No limit helped in the first 10 s, whose median stayed at 46 to 54 ms: an empty cache has to fetch. A client's first read now uses 1 MiB, since it has no connection to a holder.
 
 | Seeds 7201 to 7203, alternating | Before, 3a954d70 | Hints and early connections, 8dd95f41 |
 |---|---|---|
@@ -51,9 +51,11 @@ The lookups with a fetch or a second request fell from 88% to 20% at 12 s, and t
 | Three servers spent 9, 21 and 21% of their CPU time on tables in seconds 11 to 31 | A build reads 3,300 pages from the disk. I had timed it in memory, at 59 ms. Late requests were hedged to servers that then built the table too | One cache of a region builds a table, no request is hedged, and an unchanged table does not expire |
 | About 94,000 early connections in 3 s | Four for each lookup | One for each lookup, and two at once |
 | Small reads waited up to 1.9 s for a trickling cache, most of them after 10 s | Its distrust had ended. It still ranked first, and its measured rate set the deadline | A cache that is predicted to be 8 times slower than the next is skipped |
+| For 5 s, lookups at a paused server were hedged after 0.7 to 2.5 s | Probably another server resumed, and its late answers to early connections entered the timeouts | Those answers are no samples, and the request ends after 1.5 s |
+| After the answer, a relay's fetch of 128 to 256 KiB took 46 to 70 ms at the median. The reader's own request for 256 to 384 KiB took 28 to 40 ms | The relay has as few warm connections as the reader | A relay fetches an unpopular file only for a first read. With hints, later readers would not find it there anyway |
 | A starved reader received relayed files outside its window, and again for each hedged lookup | A lookup goes first, and counts as a small request. I found this by reading | Only the chosen server relays, and none in a backlog |
 
-The last change alone did not end an overload of 13 clients behind one link of 700 Mbit/s: one run had 1.88 bytes sent for each byte before it, and 1.93 after. These four changes have not been timed apart. Early connections gained nothing measurable among 17 caches. They stay because they find the caches that are down, which a reader among 110 would otherwise meet in a read.
+The last of these alone did not end an overload of 13 clients behind one link of 700 Mbit/s: one run had 1.88 bytes sent for each byte before it, and 1.93 after. These changes have not been timed apart. Early connections gained nothing measurable among 17 caches. They stay because they find the caches that are down, which a reader among 110 would otherwise meet in a read.
 
 ## Other round trips
 

@@ -16,6 +16,8 @@ const (
 	maxOpeningCount = 2
 	// openingTimeout outlasts the second after which the scheduler takes a silent server for down.
 	openingTimeout = 1500 * time.Millisecond
+	// Any service time keeps a response out of the reader's timeouts. No hedge ends this request, so a paused server may answer it very late.
+	openingServiceTime = time.Millisecond
 )
 
 // cacheConnections contacts the caches of a reader's region before a read needs them. Lookups go to all of them,
@@ -46,7 +48,7 @@ func (c *cacheConnections) openNext(client *Client, caches []download.Mirror) {
 		ctx, cancel := context.WithTimeout(ctx, openingTimeout)
 		defer cancel()
 		// The query leaves an idle connection, and shows the scheduler whether the server responds.
-		_, _ = askOneServer(ctx, client, caches[index], protocol.Query{Pinned: true}, 0)
+		_, _ = askOneServer(ctx, client, caches[index], protocol.Query{Pinned: true}, openingServiceTime)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.openingCount--

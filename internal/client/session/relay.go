@@ -11,13 +11,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
-// selectRelayFetchBytes bounds the unpopular files that a relay fetches, since their bytes are then sent twice.
-// The first read of a client gains more by that, since it has no connection to a holder. See journal/shard-hints.md.
+// selectRelayFetchBytes bounds the unpopular files that a relay fetches. Their bytes are then sent twice, which gains
+// time only in the first read of a client: that has no connection to a holder. See journal/shard-hints.md.
 func selectRelayFetchBytes(c *Client) int64 {
 	if c.refresher.readCount.Load() <= 1 {
 		return schedule.PieceSize
 	}
-	return 256 << 10
+	return 0
 }
 
 // PlanRelay makes plan, the lookup of a read of the whole live file of reference, ask for the bytes too. path is
