@@ -107,7 +107,8 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	}
 	source.idle.takeBest()
 	source.pendingBytes += started.pendingBytes
-	target.isRunning = true
+	target.hasSecondConnection = target.hasSecondConnection || target.runningCount > 0
+	target.runningCount++
 	j.setSearchState(target, asking)
 	j.attemptCount++
 	s.congestion.runningCount++
@@ -324,7 +325,8 @@ func (a *Attempt) abandon(now time.Time) {
 // end removes the attempt from its job, learns its server's rate and settles its reservation.
 func (a *Attempt) end(now time.Time, lostBytes int64) {
 	j, s, source := a.job, a.job.scheduler, a.server
-	a.hasEnded, a.candidate.isRunning = true, false
+	a.hasEnded = true
+	a.candidate.runningCount--
 	traceAttempt(now, a)
 	j.running = slices.DeleteFunc(j.running, func(other *Attempt) bool { return other == a })
 	j.setSearchState(a.candidate, unasked)

@@ -25,7 +25,10 @@ type candidate struct {
 	// isCache means that the server is asked to fetch the piece if it lacks it. One that isListed is a probable holder.
 	isCache, isListed bool
 	// isBusy means that its last response was a refusal because of its load.
-	isRunning, isExhausted, isBusy bool
+	isExhausted, isBusy bool
+	// runningCount is 0 or 1, or 2 with the job's one second connection to the server, which sets hasSecondConnection.
+	runningCount        int
+	hasSecondConnection bool
 	// hasRetriedTimeout means that a timeout on a reused connection has not counted, and hasRetriedDisconnect that a reset has not.
 	hasRetriedTimeout, hasRetriedDisconnect bool
 	// congestedTimeoutCount timeouts were attributed to the reader's link.
@@ -92,7 +95,7 @@ func (j *Job) countRemainingBytes() int64 {
 // Those of a search keep their order.
 func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 	for _, next := range j.candidates {
-		isBlocked := next.isRunning || next.isExhausted || now.Before(next.retryAt) || (next.server.isDown() && j.task.Waits)
+		isBlocked := (next.runningCount > 0 && !needsSecondConnection(now, j, next)) || next.isExhausted || now.Before(next.retryAt) || (next.server.isDown() && j.task.Waits)
 		if isBlocked || j.isPastDeniedLimit(next) || j.findSearchState(next) != unasked {
 			continue
 		}

@@ -73,7 +73,7 @@ func TestSlowBodyMovesBeforeItsReadIsLate(t *testing.T) {
 			slow.RecordBytes(f.now, bytesPerInterval, receivedBytes&^(16<<10-1))
 		}
 		if elapsed := f.now.Sub(startedAt); elapsed > 150*time.Millisecond {
-			t.Errorf("%s: another region was asked after %v, expected at most 150 ms", name, elapsed)
+			t.Errorf("%s: the hedge began after %v, expected at most 150 ms", name, elapsed)
 		}
 	}
 }
@@ -102,6 +102,7 @@ func TestHedgeInSlowStartOutlastsASlowerResponse(t *testing.T) {
 		slow.RecordBytes(f.now, groupBytes, receivedBytes)
 		step = job.Poll(f.now)
 	}
+	slow.candidate.hasSecondConnection = true // The hedge goes to the other region.
 	slow.RecordHeader(f.now, Header{})
 	for receiveGroup(); !hasStart(step); receiveGroup() {
 		continue
@@ -112,6 +113,26 @@ func TestHedgeInSlowStartOutlastsASlowerResponse(t *testing.T) {
 	for range 3 {
 		if receiveGroup(); slices.Contains(step.Cancel, hedge) {
 			t.Fatal("the hedge was cancelled in its first round trip, expected it to continue")
+		}
+	}
+}
+
+func TestSlowResponseIsRepeatedOnceAtItsServer(t *testing.T) {
+	const groupBytes = 16 << 10
+	for wait, expectedIndexes := range map[time.Duration][]int{0: {0, 1}, 200 * time.Millisecond: {1}} {
+		f, mirrors := newRegionFixture()
+		mirrors = mirrors[:2]
+		f.link.capacity, f.link.isMeasured = 1e9, true
+		job, step := f.startJob(newPieceTask(PieceSize), mirrors)
+		slow := step.Start[0]
+		slow.RecordConnection(f.now, 60_000)
+		slow.RecordHeader(f.now, Header{Load: Load{Wait: wait}})
+		slow.RecordBytes(f.now, groupBytes, groupBytes)
+		for _, index := range expectedIndexes {
+			f.pollUntil(job, func(next Step) bool { step = next; return hasStart(step) })
+			if !hasStart(step) || step.Start[0].Mirror.URL != mirrors[index].URL || step.Start[0].Offset != groupBytes {
+				t.Fatalf("wait=%v: started=%+v, expected a request to %s for the rest", wait, step.Start, mirrors[index].URL)
+			}
 		}
 	}
 }

@@ -77,7 +77,7 @@ func appendFallbackProbe(probes []Probe, now time.Time, job *Job) []Probe {
 	var fallback *server
 	bestTime, region := never, s.Region()
 	for _, next := range job.candidates {
-		if holder := next.server; next.isListed && !next.isRunning && holder.region.name != region && holder.isHealthy(now) {
+		if holder := next.server; next.isListed && next.runningCount == 0 && holder.region.name != region && holder.isHealthy(now) {
 			if requestTime := job.predictRequestTime(now, holder, largestWindowBytes); requestTime < bestTime {
 				fallback, bestTime = holder, requestTime
 			}

@@ -201,7 +201,7 @@ func (j *Job) ListFailures() (failures []Failure, limitError error) {
 		if err == nil {
 			err = next.server.failure
 		}
-		if next.isRunning {
+		if next.runningCount > 0 {
 			err = errUnfinished
 		}
 		if err != nil {

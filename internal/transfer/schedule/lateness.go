@@ -56,6 +56,16 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 	}
 }
 
+// needsSecondConnection reports whether the only response of job, from target, is late although that server has the bytes
+// and no queue. After a loss, one connection can be a hundred times slower than another to the same server.
+func needsSecondConnection(now time.Time, job *Job, target *candidate) bool {
+	if len(job.running) != 1 || target.hasSecondConnection || job.isLookup() || job.task.batch != nil {
+		return false
+	}
+	only := job.running[0]
+	return !only.isFetching && only.receivedBytes >= minStreamBytes && 2*waitFactor*only.load.Wait < now.Sub(only.respondedAt)
+}
+
 // computeHedgeCost returns the bytes that a request beside this one may waste.
 func (a *Attempt) computeHedgeCost() int64 {
 	if a.job.isLookup() {

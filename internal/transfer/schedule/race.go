@@ -24,7 +24,7 @@ func (j *Job) startRace(now time.Time, step *Step) {
 		if next.server.region.name == "" {
 			width *= 2
 		}
-		if !next.isRunning && !next.server.isDown() && counts[next.server.region] < width && len(step.Start) < maxRaceSize {
+		if next.runningCount == 0 && !next.server.isDown() && counts[next.server.region] < width && len(step.Start) < maxRaceSize {
 			counts[next.server.region]++
 			j.startAttempt(now, next, step)
 		}
