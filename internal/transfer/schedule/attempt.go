@@ -92,8 +92,8 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
 		needsConnection: len(source.idle) == 0, windowBytes: s.predictWindow(source), pendingBytes: j.countRemainingBytes(),
 	}
-	// An earlier wait is left out of it, since the header brings this request's own.
-	ownTime := computeTransferTime(source.pendingBytes+started.pendingBytes, source.predictRate(now))
+	// An earlier wait is left out of it, since the header brings this request's own. So is a low measured rate, or a server that trickles would never be late.
+	ownTime := computeTransferTime(source.pendingBytes+started.pendingBytes, source.predictBulkRate(now))
 	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), ownTime, maxUncheckedTime)
 	started.slowStartTime = source.predictSlowStart(started.pendingBytes, started.windowBytes)
 	if j.task.Read.ByteCount > PieceSize {
@@ -129,12 +129,15 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	}
 	j, s, source := a.job, a.job.scheduler, a.server
 	if j.task.ServiceTime == 0 && !header.IsRelayed {
-		if j.isLookup() && a.hasNewConnection && source.roundTrip == 0 {
+		if j.isLookup() && a.hasNewConnection && source.roundTrip == 0 && !s.link.delay.hidesDistance(now) {
 			// A server may hold an answer for its certificate. That delay belongs in the timeouts, and not in the distance.
 			source.roundTrip = max(a.sentAt.Sub(a.startedAt)/source.countSetupRoundTrips(), time.Microsecond)
-			s.distances.deviation = max(s.distances.deviation, (now.Sub(a.sentAt)-source.roundTrip)/4)
+			if len(source.region.samples) == 0 {
+				s.distances.deviation = max(s.distances.deviation, (now.Sub(a.sentAt)-source.roundTrip)/4)
+			}
 		}
-		s.distances.recordLatency(source, a.sentAt, now)
+		s.link.delay.recordLatency(now, source, now.Sub(a.sentAt))
+		s.distances.recordLatency(source, a.sentAt, now, &s.link.delay)
 	}
 	if j.task.batch != nil {
 		s.bulk.recordLatency(now, source, now.Sub(a.sentAt))

@@ -35,10 +35,10 @@ func (b *budget) recordJob(byteCount int64) {
 }
 
 // computeCredit returns how far job may overdraw the budget. It grows with the job's age, so a budget
-// that cannot pay for every late job pays for the latest. A link that may be slow gives none.
+// that cannot pay for every late job pays for the latest. A link that may be slow, or is congested, gives none.
 func computeCredit(now time.Time, job *Job) int64 {
 	own := &job.scheduler.link
-	if !own.isMeasured {
+	if !own.isMeasured || own.delay.isCongested() {
 		return 0
 	}
 	return int64(min(own.capacity*creditLinkTime.Seconds(), maxBudgetBytes) * (1 - computeFreshness(now.Sub(job.admittedAt), fullCreditAge)))

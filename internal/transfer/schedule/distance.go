@@ -95,8 +95,11 @@ func (r *region) addSample(measured *server) {
 
 // recordLatency takes the time from a request on an open connection to its header. Requests that
 // were late together count once, so that the answers of a server that was paused do not postpone every hedge.
-func (t *distanceTable) recordLatency(source *server, sentAt, now time.Time) {
+func (t *distanceTable) recordLatency(source *server, sentAt, now time.Time, shared *sharedDelay) {
 	latency := max(now.Sub(sentAt), time.Microsecond)
+	if shared.hidesDistance(now) && latency > source.predictRoundTrip() && source.region.roundTrip > 0 {
+		return
+	}
 	if expected := source.roundTrip; expected > 0 {
 		excess := max(latency-expected, 0)
 		if limit := 4*t.deviation + expected + minLatenessMargin; excess > limit {

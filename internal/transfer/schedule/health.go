@@ -16,6 +16,8 @@ const (
 	// which is before the connection pool closes its connection.
 	minFallbackAnswerCount = 8
 	fallbackProbeInterval  = 40 * time.Second
+	// fallbackProbeSpacing separates all such probes of one reader, except those of a region whose distance is unknown.
+	fallbackProbeSpacing = time.Second
 	// distrustDuration is how long a server that failed a verification is asked last.
 	distrustDuration = 10 * time.Minute
 	// unconfirmedDuration is how long a server without a freshness certificate is the last of its tier for lookups.
@@ -71,7 +73,7 @@ type Probe struct {
 // recently. Finding it down, or connecting to it, then costs no later job a long round trip.
 func appendFallbackProbe(probes []Probe, now time.Time, job *Job) []Probe {
 	s := job.scheduler
-	if job.isLookup() || job.task.batch != nil || s.statistics.AnswerCount < minFallbackAnswerCount {
+	if job.isLookup() || job.task.batch != nil || s.statistics.AnswerCount < minFallbackAnswerCount || s.link.delay.isCongested() {
 		return probes
 	}
 	var fallback *server
@@ -86,6 +88,10 @@ func appendFallbackProbe(probes []Probe, now time.Time, job *Job) []Probe {
 	if fallback == nil || fallback.runningCount > 0 || now.Sub(maxTime(fallback.respondedAt, fallback.probedAt)) < fallbackProbeInterval {
 		return probes
 	}
+	if fallback.region.roundTrip > 0 && now.Sub(s.fallbackProbedAt) < fallbackProbeSpacing {
+		return probes
+	}
+	s.fallbackProbedAt = now
 	return s.appendProbe(probes, now, fallback, false)
 }
 

@@ -25,6 +25,8 @@ const (
 	maxBurstBytes  = 8 * PieceSize
 	maxBurstTime   = 200 * time.Millisecond
 	maxWindowBytes = 128 * PieceSize
+	// While the reader is congested, the lower bound falls in proportion to the delay, down to minCongestedWindowBytes.
+	minCongestedWindowBytes = 3 * PieceSize / 2
 	// Later bytes count in proportion, but all together are at most what the link carries in maxBacklogTime.
 	maxBacklogTime = 2 * time.Second
 	// queuedBytesPerStream is what one response is assumed to keep in the buffer before the link.
@@ -42,6 +44,7 @@ type link struct {
 	// streamCount is the number of responses whose body is being received.
 	streamCount int
 	counters    linkCounters
+	delay       sharedDelay
 
 	// recentBytes is the exponentially decayed sum of the last second, as of updatedAt.
 	recentBytes float64
@@ -111,7 +114,7 @@ func (l *link) recordBytes(now time.Time, source *server, byteCount int64, serve
 // isBottleneck reports whether the link, and not the server, limits a response that has received
 // byteCount in the elapsed time since start: the link was busy, and the response had a fair share.
 func (l *link) isBottleneck(start linkCounters, elapsed time.Duration, byteCount int64) bool {
-	isBusy := float64(l.counters.receivedBytes-start.receivedBytes) >= l.capacity/2*elapsed.Seconds()
+	isBusy := l.delay.isCongested() || float64(l.counters.receivedBytes-start.receivedBytes) >= l.capacity/2*elapsed.Seconds()
 	return isBusy && float64(4*byteCount+queuedBytesPerStream) >= l.counters.fairBytes-start.fairBytes
 }
 
@@ -122,13 +125,16 @@ func (l *link) predictQueueDelay() time.Duration {
 	if !l.isMeasured && l.recentRate > 0 {
 		rate = min(rate, l.recentRate)
 	}
-	return min(computeTransferTime(int64(l.streamCount)*queuedBytesPerStream, rate), maxQueueDelay)
+	return max(min(computeTransferTime(int64(l.streamCount)*queuedBytesPerStream, rate), maxQueueDelay), 2*l.delay.value)
 }
 
 // computeWindow returns the limit of the shares of all jobs.
 func (l *link) computeWindow() int64 {
-	burstBytes := min(l.capacity*maxBurstTime.Seconds(), maxBurstBytes)
-	return int64(min(max(l.recentBytes*windowShare, burstBytes, minWindowBytes), maxWindowBytes))
+	burstBytes := max(min(l.capacity*maxBurstTime.Seconds(), maxBurstBytes), minWindowBytes)
+	if l.delay.isCongested() {
+		burstBytes = min(burstBytes, max(burstBytes*minCongestedDelay.Seconds()/l.delay.value.Seconds(), minCongestedWindowBytes))
+	}
+	return int64(min(max(l.recentBytes*windowShare, burstBytes), maxWindowBytes))
 }
 
 // computeShare returns the part of the window that byteCount takes if it is due after delay.

@@ -40,6 +40,7 @@ func (j *Job) Poll(now time.Time) Step {
 	if j.task.Read.refusal != nil {
 		return Step{State: Exhausted}
 	}
+	j.scheduler.link.delay.expire(now)
 	if j.isQueued() {
 		return j.pollQueued(now)
 	}

@@ -6,10 +6,12 @@ import (
 )
 
 const (
-	// priorityRate converts the size of a read, and a job's offset in it, into delays of the job's turn,
+	// priorityRate converts the size of a read beyond one piece, and a job's offset in it, into delays of the job's turn,
 	// so that small reads go first, pieces stay in order and no read starves.
-	priorityRate = 64 << 20
-	maxTurnDelay = time.Second / 2
+	priorityRate = 4 << 20
+	maxTurnDelay = 5 * time.Second
+	// firstPiecePriorityRate orders the reads of one piece, which all stay ahead of larger ones.
+	firstPiecePriorityRate = 64 << 20
 	// lookupPrecedence puts a lookup before the pieces of any backlog whose reads can still succeed.
 	lookupPrecedence = time.Minute
 	// A waiting job is refused once it has less than minRemainingTime, and less than it has waited,
@@ -29,16 +31,18 @@ type queue struct {
 }
 
 func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
+	s.link.delay.expire(now)
 	if job.task.batch != nil { // It takes no share of the window, so no other job waits for it.
 		job.queueIndex, job.admittedAt, job.progressAt = -1, now, now
 		return
 	}
 	read := job.task.Read
-	job.turn = now
-	for _, byteCount := range []int64{read.ByteCount, (job.task.PieceIndex - read.FirstPieceIndex) * PieceSize} {
+	job.turn = now.Add(computeTransferTime(min(read.ByteCount, PieceSize), firstPiecePriorityRate))
+	for _, byteCount := range []int64{max(read.ByteCount-PieceSize, 0), (job.task.PieceIndex - read.FirstPieceIndex) * PieceSize} {
 		job.turn = job.turn.Add(min(computeTransferTime(byteCount, priorityRate), maxTurnDelay))
 	}
-	if job.isLookup() { // Many reads may wait for one answer, and a certificate would expire in a backlog.
+	// Many reads may wait for one answer, and a certificate would expire in a backlog. Relayed bytes are already on their way.
+	if job.isLookup() || job.task.PreferredURL != "" {
 		job.turn = job.turn.Add(-lookupPrecedence)
 	}
 	heap.Push(&s.queue.waiting, job)

@@ -94,6 +94,8 @@ type Scheduler struct {
 	initialWindowBytes int64
 	// starvedUntil is the time before which no request counts as late, because this process is.
 	starvedUntil time.Time
+	// fallbackProbedAt is the time of the last probe of a fallback.
+	fallbackProbedAt time.Time
 	// overloadedAt is when a job last found all its servers busy.
 	overloadedAt time.Time
 }

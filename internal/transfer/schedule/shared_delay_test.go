@@ -1,0 +1,66 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const testSharedDelay = 500 * time.Millisecond
+
+// newDelayedFixture returns a reader in eu, of whose four mirrors there lateCount have just answered testSharedDelay late.
+func newDelayedFixture(lateCount int) (*fixture, []Mirror) {
+	f, near := newFixtureWithoutSlowStart(), newMirrors("eu", 4)
+	f.link.capacity, f.link.isMeasured = 500e6, true
+	f.AssumeRoundTrip("us", 90*time.Millisecond)
+	f.measure(testRoundTrip, near[0])
+	f.measure(testRoundTrip+testSharedDelay, near[:lateCount]...)
+	return f, slices.Concat(near, newMirrors("us", 1))
+}
+
+func TestDelayOfAllServersMovesNoReadToAnotherRegion(t *testing.T) {
+	f, mirrors := newDelayedFixture(sharedDelayServerCount)
+	f.measure(testRoundTrip+testSharedDelay, newMirrors("eu", 20)[4:]...)
+	if actual := f.Region(); actual != "eu" {
+		t.Errorf("Region = %q, expected eu", actual)
+	}
+	job, step := f.startJob(newPieceTask(PieceSize), mirrors[3:])
+	if actual := step.Start[0].Mirror.Region; actual != "eu" {
+		t.Errorf("the piece went to region=%s, expected eu", actual)
+	}
+	if elapsed := f.pollUntil(job, hasStart); elapsed < 2*testSharedDelay || elapsed > 4*testSharedDelay {
+		t.Errorf("the hedge began after %v, expected two to four times the delay of %v", elapsed, testSharedDelay)
+	}
+}
+
+func TestOnlyARecentDelayOfAllServersShrinksTheWindow(t *testing.T) {
+	for _, test := range []struct {
+		lateCount, expectedCount int
+		idleTime                 time.Duration
+	}{
+		{sharedDelayServerCount, 1, 0},
+		{sharedDelayServerCount - 1, maxBurstBytes / PieceSize, 0},
+		{sharedDelayServerCount, maxBurstBytes / PieceSize, 3 * testSharedDelay},
+	} {
+		f, mirrors := newDelayedFixture(test.lateCount)
+		f.advance(test.idleTime)
+		startedCount := 0
+		for range 20 {
+			_, step := f.startJob(newPieceTask(PieceSize), mirrors[:1])
+			startedCount += len(step.Start)
+		}
+		if startedCount < test.expectedCount || startedCount > 2*test.expectedCount {
+			t.Errorf("%+v: startedCount=%d", test, startedCount)
+		}
+	}
+}
+
+func TestLastingDelayBecomesTheRoundTrip(t *testing.T) {
+	f, mirrors := newDelayedFixture(sharedDelayServerCount)
+	for range 100 {
+		f.measure(testRoundTrip+testSharedDelay, mirrors[:4]...)
+	}
+	if f.link.delay.isCongested() {
+		t.Errorf("delay=%v after 200 s on a longer path, expected 0", f.link.delay.value)
+	}
+}
