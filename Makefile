@@ -8,12 +8,14 @@ SOAK_SERVERS ?= 272
 SOAK_SEED ?= 1
 SOAK_DIRECTORY ?= /var/tmp/mirrormesh-soak
 # Single-goroutine bulk tests are built only without the race detector, which slows them tenfold.
-UNRACED_PACKAGES = $(sort $(dir $(shell grep -rlE --include='*_test.go' '^//go:build .*!race' .)))
+UNRACED_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.Dir}}' $(PACKAGES) | while read -r package directory; do \
+	grep -qsE '^//go:build .*!race' "$$directory"/*_test.go && echo "$$package"; done)
 # Each name ends with a release and its latest format.
 UPGRADE_TESTS := test-upgrade-3b09a2e-1 test-upgrade-420af68-2 test-upgrade-29ef398-3
 GOLANGCI_LINT := .tools/golangci-lint
+ENVIRONMENT := .tools/environment
 
-.PHONY: $(UPGRADE_TESTS) test-upgrades lint-python test-environment benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test fuzz demo check clean
+.PHONY: $(UPGRADE_TESTS) test-upgrades lint-python test-environment benchmark soak verifier simulate simulate-mutations install release update-golden build format lint test test-fast fuzz demo check clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
@@ -32,6 +34,10 @@ demo: build
 test: build
 	go test -race -shuffle=on -timeout 80m $(PACKAGES)
 	$(if $(UNRACED_PACKAGES),go test -shuffle=on -timeout 80m $(UNRACED_PACKAGES))
+
+# Omits the race detector and the tests that start server processes. It does not shuffle, so Go caches each package's result.
+test-fast:
+	go test -short $(PACKAGES)
 
 # Upgrades a running mesh from each release, with the latest format of that release. It needs the Git history.
 test-upgrades: $(UPGRADE_TESTS)
@@ -64,15 +70,16 @@ verifier: verifier/node_modules
 	cd verifier && npm run lint && npm test
 
 # Installs the Python clients and GDAL for the integration tests. It needs micromamba.
-test-environment: .tools/environment/conda-meta/history
-
-.tools/environment/conda-meta/history: test/environment.yml
-	micromamba create --yes --quiet --prefix $(CURDIR)/.tools/environment --file $<
+# It compares the content of test/environment.yml with the installed copy, since a checkout changes its modification time.
+test-environment:
+	@cmp -s test/environment.yml $(ENVIRONMENT)/environment.yml || { \
+		micromamba $(if $(wildcard $(ENVIRONMENT)/conda-meta),install,create) --yes --quiet --prefix $(CURDIR)/$(ENVIRONMENT) --file test/environment.yml && \
+		cp test/environment.yml $(ENVIRONMENT)/environment.yml; }
 
 lint-python: test-environment
-	.tools/environment/bin/ruff format --check --config python/pyproject.toml python packaging/wheel
-	.tools/environment/bin/ruff check --config python/pyproject.toml python packaging/wheel
-	.tools/environment/bin/mypy --config-file python/pyproject.toml python packaging/wheel
+	$(ENVIRONMENT)/bin/ruff format --check --config python/pyproject.toml python packaging/wheel
+	$(ENVIRONMENT)/bin/ruff check --config python/pyproject.toml python packaging/wheel
+	$(ENVIRONMENT)/bin/mypy --config-file python/pyproject.toml python packaging/wheel
 
 $(GOLANGCI_LINT): tools/go.mod
 	go build -C tools -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint

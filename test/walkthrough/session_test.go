@@ -59,7 +59,7 @@ func loadWholeManual(t *testing.T, name string) *manual {
 	page := loadManual(t, name)
 	t.Cleanup(func() {
 		for heading, body := range page.sections {
-			if strings.Contains(body, "```sh\n") && !page.isRun[heading] && !t.Failed() {
+			if strings.Contains(body, "```sh\n") && !page.isRun[heading] && !t.Failed() && !t.Skipped() {
 				t.Errorf("%s: the commands of section %q were not run", name, heading)
 			}
 		}
