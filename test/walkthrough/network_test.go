@@ -38,7 +38,7 @@ func TestAServerWorksBehindNginxAndDoctorFindsABadProxy(t *testing.T) {
 	testprogram.Require(t, "nginx")
 	m := startMesh(t, 4)
 	m.issueCertificate(90)
-	location := loadManual(t, "docs/manual/operating.md").getBlocks(t, "Behind nginx", "nginx")
+	location := loadManual(t, "docs/manual/network.md").getBlocks(t, "Behind nginx", "nginx")
 	stopNginx := m.startNginx(location)
 	m.restartWith(func(settings *config.Config) {
 		public := &settings.Public

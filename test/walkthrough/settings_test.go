@@ -33,7 +33,7 @@ func TestOwnerChangesTheSettings(t *testing.T) {
 	waitForVoters(owner, 2)
 	owner.runSection(settings, "Policy and address", "Certified as of")
 	owner.runScript("mirrormesh admin settings --json", `"holder_count": 9`, `"receipt_count": 4`, `"africa"`, `"https://data.example.edu"`)
-	owner.runSection(settings, "Upgrade the format", "Certified as of")
+	owner.runSection(loadWholeManual(t, "docs/manual/upgrading.md"), "Upgrade the format", "Certified as of")
 
 	mirror.runScript(`mirrormesh join other --operator Other --url http://mirror.example.org --capacity 1TB --region OC --link-mbit 50 --no-vote`)
 	owner.copyFrom(mirror, "other/request.json", ".")
