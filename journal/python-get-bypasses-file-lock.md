@@ -17,3 +17,5 @@
 **No fix can exist:** the lock needs the name to stay with its inode, no portable call fills an inode atomically, and SIGKILL can end any process between two pages of a write.
 
 A second process that finishes the copy [was tried and reverted](python-orphan-copy-corrupts-next-get.md).
+
+**Since changed.** Python now refuses a file with an exclusive `flock`, so no prefix can remain in one.
