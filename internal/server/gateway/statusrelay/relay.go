@@ -38,7 +38,10 @@ type relay struct {
 // relay a dashboard, whose script could replace verified bytes in a browser.
 func New(serverURLs []string) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /{$}", http.RedirectHandler("files/", http.StatusFound))
+	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Location", "files/") // http.Redirect would make it absolute, and lose a proxy's path prefix.
+		writer.WriteHeader(http.StatusFound)
+	})
 	mux.Handle("/v1/", &relay{serverURLs: serverURLs, client: &http.Client{
 		Timeout:       relayTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -29,7 +29,9 @@ func TestRelaySkipsADeadServerAndNeverRelaysScript(t *testing.T) {
 		t.Errorf("GET /v1/epoch = %d %v %q", actual.Status, actual.Header, actual.Body)
 	}
 	server.ExpectStatus("/assets/app.js", http.StatusNotFound)
-	server.ExpectStatus("/", http.StatusFound)
+	if root := server.Fetch("GET", "/"); root.Status != http.StatusFound || root.Header.Get("Location") != "files/" {
+		t.Errorf("GET / = %d %v, expected a relative redirect, which keeps a proxy's path prefix", root.Status, root.Header)
+	}
 }
 
 func TestRelayAnswersLikeAServer(t *testing.T) {
