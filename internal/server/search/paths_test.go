@@ -88,6 +88,7 @@ func TestWordsAndPatternsMatchPaths(t *testing.T) {
 		{"nc", "surveys", ""}, {"surveys", "surveys", ""}, {"*.csv", "", "surveys/2025/a.CSV surveys/ocean-2026.csv"}, {"*.zarr", "", "Ocean.zarr/"},
 		{"surveys/*.csv", "", "surveys/ocean-2026.csv"}, {"**/202?/*.gz", "", "surveys/2025/a.csv.gz"}, {"*/a.csv", "surveys", "surveys/2025/a.CSV"},
 		{"*.{nc,gz}", "", "Surveys/b.nc surveys/2025/a.csv.gz"}, {"[a-b].nc", "", "Surveys/b.nc"}, {"x[1]", "", "x[1].txt"}, {"x[", "", "x[1].txt"}, {"surveys/20*", "", "surveys/2025/"},
+		{"*/*/*", "", "surveys/2025/a.CSV surveys/2025/a.csv.gz"}, {"*/*/*/*", "", ""}, {"**/*/**/b.*", "", "Surveys/b.nc"}, {"{a/b/c,*}/b.nc", "", "Surveys/b.nc"},
 		{"CAF\u00c9", "", "cafe\u0301.txt"}, {"re\u0301sume\u0301", "", "r\u00e9sum\u00e9.txt"}, {"resume", "", "r\u00e9sum\u00e9.txt"}, {"οδος", "", "ΟΔΟΣ.txt"},
 		{"STRASSE", "", "Straße.txt"}, {"izmir", "", "İzmir.txt"}, {"ILIK", "", "ılık.txt"},
 	} {

@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"path"
 	"regexp"
@@ -17,7 +18,10 @@ import (
 // MaxQueryBytes bounds the text of a search.
 const MaxQueryBytes = 256
 
-// foldText maps texts that differ in letter case, accents or Unicode normalization to one lowercase text.
+// asciiForms has the letters whose stroke Unicode does not decompose, and the punctuation that a keyboard lacks.
+var asciiForms = map[rune]rune{'ø': 'o', 'ł': 'l', 'đ': 'd', 'ħ': 'h', 'ŧ': 't', '‘': '\'', '’': '\'', '“': '"', '”': '"', '„': '"', '‐': '-', '‑': '-', '–': '-', '—': '-'}
+
+// foldText maps texts that differ in letter case, accents, typographic punctuation or Unicode normalization to one lowercase text.
 // The simple case mappings come first, since full folding keeps the Turkish forms of "i" apart.
 func foldText(text string) string {
 	if !strings.ContainsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf }) {
@@ -27,7 +31,7 @@ func foldText(text string) string {
 		if 0x300 <= character && character <= 0x36f { // Combining diacritical marks.
 			return -1
 		}
-		return character
+		return cmp.Or(asciiForms[character], character)
 	}, norm.NFD.String(cases.Fold().String(strings.ToLower(strings.ToUpper(norm.NFC.String(text))))))
 }
 
@@ -45,6 +49,8 @@ type word struct {
 	glob string
 	// filters has the last segment of each alternative of glob.
 	filters []*nameFilter
+	// minSlashCount is at most the number of slashes in a path that glob matches.
+	minSlashCount int
 }
 
 // pathMatcher is [Query.matches] for paths in byte order. It examines each directory once.
@@ -77,20 +83,33 @@ var wildcardPattern = regexp.MustCompile(`[\[{].*[\]}]|\\.|[*?/]`)
 // subtreePattern matches the end of a glob that only selects what is below a directory.
 var subtreePattern = regexp.MustCompile(`(/\*\*)+$`)
 
+const wildcards, quotationMarks = "*?[{", `"'`
+
+// trimPunctuation removes what surrounds a word of a quotation, a citation or a sentence. A leading dot starts a file's extension.
+func trimPunctuation(field string) string {
+	trimmed := strings.Trim(field, quotationMarks)
+	if !strings.ContainsAny(field, wildcards) {
+		trimmed = strings.TrimRight(strings.TrimLeft(field, quotationMarks+"("), quotationMarks+").,:;!")
+	}
+	return cmp.Or(trimmed, field)
+}
+
 // ParseQuery returns an error that a reader may see.
 func ParseQuery(text string) (query Query, _ error) {
 	if len(text) > MaxQueryBytes {
 		return query, fmt.Errorf("the search text has %d bytes, and the limit is %d", len(text), MaxQueryBytes)
 	}
 	for _, field := range strings.Fields(foldText(strings.ReplaceAll(text, "\x00", " "))) {
+		field = trimPunctuation(field)
 		parsed, literals := word{text: field}, []string{field}
-		if strings.ContainsAny(field, "*?[{") && doublestar.ValidatePattern(field) {
+		if strings.ContainsAny(field, wildcards) && doublestar.ValidatePattern(field) {
 			if strings.Count(field, "{") > 1 { // Each multiplies the time of a match.
 				return query, fmt.Errorf("pattern=%q must have at most one list in braces", field)
 			}
 			parsed.glob, literals = strings.TrimSuffix(field, "/"), wildcardPattern.Split(field, -1)
 			if parsed.filters = listNameFilters(parsed.glob); strings.Contains(parsed.glob, "/") {
 				parsed.glob = subtreePattern.ReplaceAllString(strings.TrimPrefix(parsed.glob, "/"), "") + "/**"
+				parsed.minSlashCount = countRequiredSlashes(parsed.glob)
 			}
 		}
 		query.words = append(query.words, parsed)
@@ -99,6 +118,14 @@ func ParseQuery(text string) (query Query, _ error) {
 		}
 	}
 	return query, nil
+}
+
+// countRequiredSlashes returns 0 for a glob in which a slash may be part of a list or a class.
+func countRequiredSlashes(glob string) int {
+	if strings.ContainsAny(glob, `[{\`) {
+		return 0
+	}
+	return len(slices.DeleteFunc(strings.Split(glob, "/"), func(segment string) bool { return segment == "" || strings.Contains(segment, "**") })) - 1
 }
 
 func (q Query) hasLiterals(folded []byte) bool {
@@ -116,7 +143,7 @@ func (q Query) matches(foldedPath string, foldedTexts ...string) bool {
 }
 
 func (w word) matchesPath(foldedPath string) bool {
-	if isContained := strings.Contains(foldedPath, w.text); isContained || w.glob == "" {
+	if isContained := strings.Contains(foldedPath, w.text); isContained || w.glob == "" || strings.Count(foldedPath, "/") < w.minSlashCount {
 		return isContained
 	}
 	foldedPath = strings.TrimSuffix(foldedPath, "/")
