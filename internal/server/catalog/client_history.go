@@ -69,8 +69,8 @@ func (h *ClientHistory) MeasureDirectory(ctx context.Context, directory string, 
 	return known.Totals, nil
 }
 
-// ListTags implements lookup.History.
-func (h *ClientHistory) ListTags(ctx context.Context, directory string) (tags []lookup.Tag, _ error) {
+// ListTags implements lookup.History. The client never goes back from an epoch that it has returned.
+func (h *ClientHistory) ListTags(ctx context.Context, directory string, _ uint64) (tags []lookup.Tag, _ error) {
 	listed, err := h.client.ListTags(ctx, directory)
 	for _, tag := range listed {
 		tags = append(tags, lookup.Tag{Name: tag.Name, Epoch: tag.Epoch})

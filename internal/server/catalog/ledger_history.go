@@ -27,8 +27,10 @@ func (p UncachedPages) Page(hash signing.Hash) (*manifest.Page, error) {
 // LedgerHistory is the lookup.History of a server.
 type LedgerHistory struct{ Ledger *ledger.Ledger }
 
-// waitForEpoch returns a state that has epoch. The catalog may have learned of it before the ledger.
+// waitForEpoch returns a state that has epoch. The catalog may have learned of it before the ledger, which never stores it while its disk is full.
 func (h LedgerHistory) waitForEpoch(ctx context.Context, epoch uint64) (*ledger.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
 	for {
 		state := h.Ledger.Current()
 		if state.Header.Epoch >= epoch {
@@ -37,7 +39,7 @@ func (h LedgerHistory) waitForEpoch(ctx context.Context, epoch uint64) (*ledger.
 		select {
 		case <-state.Superseded():
 		case <-ctx.Done():
-			return nil, publicerror.Errorf("this server has not stored epoch=%d yet", epoch)
+			return nil, publicerror.Errorf("this server is behind, and has not stored epoch=%d; ask another", epoch)
 		}
 	}
 }
@@ -114,8 +116,12 @@ func (h LedgerHistory) MeasureDirectory(ctx context.Context, directory string, e
 }
 
 // ListTags implements lookup.History.
-func (h LedgerHistory) ListTags(_ context.Context, directory string) (tags []lookup.Tag, parseErr error) {
-	err := h.Ledger.Current().Table.Scan(changeset.FormatTagPrefix(directory), "", func(row manifest.Row) bool {
+func (h LedgerHistory) ListTags(ctx context.Context, directory string, minEpoch uint64) (tags []lookup.Tag, parseErr error) {
+	state, err := h.waitForEpoch(ctx, minEpoch)
+	if err != nil {
+		return nil, err
+	}
+	err = state.Table.Scan(changeset.FormatTagPrefix(directory), "", func(row manifest.Row) bool {
 		var tag changeset.Tag
 		tag, _, parseErr = changeset.ParseTag(row)
 		tags = append(tags, lookup.Tag{Name: tag.Name, Epoch: tag.Epoch})

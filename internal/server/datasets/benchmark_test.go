@@ -69,6 +69,7 @@ func BenchmarkLargeArchive(b *testing.B) {
 		{"list", "/datasets"}, {"sitemap", "/sitemap.xml"}, {"absent-word", "salinity"}, {"author", "author7777"}, {"common-words", "word0 word1"}, {"digits", "987654"},
 		{"hash", content.DescribeBytes([]byte("7 7")).SHA256.String()}, {"common-pattern", "*.nc"}, {"rare-pattern", "temperature_*99999.nc"},
 		{"words-in-every-block", "raw anat"}, {"list-in-braces", "*.{csv,tsv}"}, {"pattern-of-every-path", "*.nc?"}, {"pattern-without-literals", "**/*[xyz]"},
+		{"only-wildcards", "*/*/*/*/*/*/*"},
 	} {
 		if !strings.HasPrefix(request[1], "/") {
 			request[1] = "/search?q=" + url.QueryEscape(request[1])

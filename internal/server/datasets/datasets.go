@@ -57,6 +57,8 @@ type Config struct {
 	PublicURL string
 	// FindDownloadURL, if set, returns the mirror to offer for downloads, or "" if none may be trusted.
 	FindDownloadURL func() string
+	// ListWarnings, if set, returns the reasons to doubt this server, other than its epoch.
+	ListWarnings func() []string
 	// UsesTLS is set if the listener of a gateway does.
 	UsesTLS bool
 	// IsStableAddress builds the index before the first search. A mirror does not, since that costs seconds of CPU
@@ -111,6 +113,8 @@ type page struct {
 	// Base is the relative link to the root, so links work behind any proxy. It ends in a slash.
 	Base     string
 	IsMirror bool
+	// DownloadBase is like Base, or the URL of a more trusted mirror. It is "" if no mirror may be trusted.
+	DownloadBase string
 	// Epoch is the newest one. IsConfirmed is set if no later one can exist.
 	Epoch       uint64
 	IsConfirmed bool
@@ -120,6 +124,8 @@ type page struct {
 	request *http.Request
 	query   url.Values
 	status  int
+	// downloadURL is the result of Config.FindDownloadURL, if that is set.
+	downloadURL string
 	// xml, if set, is sent in place of a template.
 	xml []byte
 }
@@ -135,11 +141,23 @@ func (s *Site) handlePage(build func(context.Context, *page) error) http.Handler
 			Archive: s.config.ArchiveName, IsMirror: s.config.PublicURL != "", request: request, query: request.URL.Query(), status: http.StatusOK,
 			Base: cmp.Or(strings.Repeat("../", strings.Count(request.URL.EscapedPath(), "/")-1), "./"),
 		}
+		if current.DownloadBase = current.Base; s.config.FindDownloadURL != nil {
+			switch current.downloadURL = s.config.FindDownloadURL(); current.downloadURL {
+			case s.config.PublicURL:
+			case "":
+				current.DownloadBase = ""
+			default:
+				current.DownloadBase = current.downloadURL + "/"
+			}
+		}
+		if s.config.ListWarnings != nil {
+			current.Notices = s.config.ListWarnings()
+		}
 		var err error
 		if current.Epoch, current.IsConfirmed, err = s.config.Catalog.ConfirmEpoch(ctx); err == nil {
 			if !current.IsConfirmed {
 				writer.Header().Set(protocol.UnconfirmedHeader, "1")
-				current.Notices = []string{fmt.Sprintf("This server cannot confirm that epoch %d is the newest, so this page may be out of date.", current.Epoch)}
+				current.Notices = append(current.Notices, fmt.Sprintf("This server cannot confirm that epoch %d is the newest, so this page may be out of date.", current.Epoch))
 			}
 			err = build(ctx, current)
 		}

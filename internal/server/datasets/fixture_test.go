@@ -48,8 +48,10 @@ type fixture struct {
 	site   *Site
 	ledger *ledgertest.Ledger
 	// contents is keyed by ID, and failures and blocks by path.
-	contents, failures, blocks   sync.Map
-	isUnconfirmed                atomic.Bool
+	contents, failures, blocks sync.Map
+	isUnconfirmed              atomic.Bool
+	// newerEpoch is certified, and the ledger cannot store it.
+	newerEpoch                   *catchup.NewerEpoch
 	readCount, confirmationCount atomic.Int64
 }
 
@@ -76,11 +78,12 @@ func startFixture(t testing.TB, store *ledgertest.Ledger) *fixture {
 // taggedHistory gives polar/ice a tag of epoch 1.
 type taggedHistory struct{ lookup.History }
 
-func (h taggedHistory) ListTags(ctx context.Context, directory string) ([]lookup.Tag, error) {
+func (h taggedHistory) ListTags(ctx context.Context, directory string, minEpoch uint64) ([]lookup.Tag, error) {
+	tags, err := h.History.ListTags(ctx, directory, minEpoch)
 	if directory == "polar/ice" {
-		return []lookup.Tag{{Name: "v1+a", Epoch: 1}}, nil
+		tags = append(tags, lookup.Tag{Name: "v1+a", Epoch: 1})
 	}
-	return h.History.ListTags(ctx, directory)
+	return tags, err
 }
 
 func (f *fixture) CaughtUp() <-chan struct{} {
@@ -92,9 +95,12 @@ func (f *fixture) CaughtUp() <-chan struct{} {
 func (f *fixture) FindNewestEpoch(context.Context) (uint64, error) {
 	return f.ledger.Current().Header.Epoch, nil
 }
-func (f *fixture) NewerEpoch() *catchup.NewerEpoch { return nil }
+func (f *fixture) NewerEpoch() *catchup.NewerEpoch { return f.newerEpoch }
 func (f *fixture) FindFreshEpoch(context.Context) (uint64, bool) {
 	f.confirmationCount.Add(1)
+	if f.newerEpoch != nil {
+		return f.newerEpoch.Epoch, true
+	}
 	return 0, !f.isUnconfirmed.Load()
 }
 

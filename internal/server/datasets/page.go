@@ -39,14 +39,16 @@ type dataSetPage struct {
 	Tags            []lookup.Tag
 	OmittedTagCount int
 	Readme          template.HTML
-	// ReadmeLink is set if Readme shows only the start of that file.
-	ReadmeLink string
+	// PartialReadme is the name of the README if Readme shows only its start.
+	PartialReadme string
+	// FilesLink leads to the directory in Epoch. It is "" if no mirror may be trusted.
+	FilesLink string
 	// PageURL is the absolute URL of the newest version, and VersionURL that of this one.
 	PageURL, VersionURL string
-	// DownloadBase is a link like page.Base, and ZIPURL is absolute. Each is "" if that download is not offered.
-	DownloadBase, ZIPURL string
-	Citation, BibTeX     string
-	LinkedData           map[string]any
+	// ZIPURL is absolute, or "" if no ZIP is offered.
+	ZIPURL           string
+	Citation, BibTeX string
+	LinkedData       map[string]any
 }
 
 // source is a description or a README of a data set.
@@ -77,7 +79,7 @@ func (s *Site) buildDataSet(ctx context.Context, current *page) error {
 
 // findSources selects the epoch, and returns the descriptions and then the README. A version from before the first description has none.
 func (s *Site) findSources(ctx context.Context, current *page, data *dataSetPage) (sources []*source, err error) {
-	if data.Tags, err = s.config.History.ListTags(ctx, data.Directory); err != nil {
+	if data.Tags, err = s.config.History.ListTags(ctx, data.Directory, current.Epoch); err != nil {
 		return nil, err
 	}
 	if err := data.selectEpoch(current); err != nil {
@@ -167,15 +169,8 @@ func (s *Site) completeDataSet(ctx context.Context, current *page, data *dataSet
 	if data.FileCount == 0 {
 		return fmt.Errorf("directory=%q: %w in epoch=%d", data.Directory, lookup.ErrNotFound, data.Epoch)
 	}
-	ownURL := s.findOwnURL(current.request, address)
-	downloadURL := ownURL
-	if s.config.FindDownloadURL != nil {
-		downloadURL = s.config.FindDownloadURL()
-	}
-	if downloadURL == ownURL {
-		data.DownloadBase = current.Base
-	} else if downloadURL != "" {
-		data.DownloadBase = downloadURL + "/"
+	if current.DownloadBase != "" {
+		data.FilesLink = fmt.Sprintf("%sepochs/%d/files/%s", current.DownloadBase, data.Epoch, httpwire.EscapePath(manifest.FormatPrefix(data.Directory)))
 	}
 	defaults := description.Description{Title: path.Base(cmp.Or(data.Directory, current.Archive)), Publisher: current.Archive}
 	for _, read := range sources {
@@ -183,7 +178,7 @@ func (s *Site) completeDataSet(ctx context.Context, current *page, data *dataSet
 		defaults.Date = cmp.Or(defaults.Date, strconv.Itoa(time.Unix(cmp.Or(read.file.AddedUnix, read.file.ModifiedUnix), 0).UTC().Year()))
 	}
 	data.Description = data.Complete(defaults)
-	data.addCitation(current, cmp.Or(address, downloadURL, ownURL))
+	data.addCitation(current, cmp.Or(address, current.downloadURL, s.findOwnURL(current.request, address)))
 	slices.SortStableFunc(data.Tags, func(a, b lookup.Tag) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	data.Tags, data.OmittedTagCount = data.Tags[:min(len(data.Tags), maxListedTagCount)], max(0, len(data.Tags)-maxListedTagCount)
 	current.Template, current.Title, current.Data = "dataset", data.Title, data
@@ -207,9 +202,8 @@ func (d *dataSetPage) addSource(current *page, read *source) {
 		}
 		d.Description = d.Complete(parsed)
 	default:
-		filesLink := fmt.Sprintf("%sepochs/%d/files/%s", cmp.Or(d.DownloadBase, current.Base), d.Epoch, httpwire.EscapePath(manifest.FormatPrefix(d.Directory)))
-		if d.Readme = renderReadme(name, search.DecodeReadme(read.data), filesLink); int64(len(read.data)) < read.file.Object.Size {
-			d.ReadmeLink = filesLink + name
+		if d.Readme = renderReadme(name, search.DecodeReadme(read.data), d.FilesLink); int64(len(read.data)) < read.file.Object.Size {
+			d.PartialReadme = name
 		}
 	}
 }
@@ -222,7 +216,7 @@ func (d *dataSetPage) addCitation(current *page, baseURL string) {
 	if tag := current.query.Get("tag"); tag != "" {
 		d.VersionURL, d.Version = d.PageURL+"?tag="+httpwire.EscapeSegment(tag), cmp.Or(d.Version, tag)
 	}
-	if d.DownloadBase != "" && d.FileCount <= zipstream.MaxFileCount {
+	if current.DownloadBase != "" && d.FileCount <= zipstream.MaxFileCount {
 		d.ZIPURL = fmt.Sprintf("%s/epochs/%d/zip/%s", baseURL, d.Epoch, directory)
 	}
 	d.Citation, d.BibTeX = d.FormatCitation(d.VersionURL), d.FormatBibTeX(d.Directory, d.VersionURL)

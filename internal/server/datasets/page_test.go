@@ -11,10 +11,14 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	cdplog "github.com/chromedp/cdproto/log"
 	"github.com/chromedp/chromedp"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testbrowser"
@@ -170,4 +174,33 @@ func TestPagesWorkInABrowserAndKeepTextAsText(t *testing.T) {
 			t.Errorf("JSON-LD has %s=%s, expected %s", name, actual, expected)
 		}
 	}
+}
+
+func TestMirrorThatCannotStoreAnEpochSaysSoAndDeniesNoTag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.newerEpoch = &catchup.NewerEpoch{Epoch: 2}
+		for _, route := range []string{"/datasets/other?tag=new", "/datasets/polar/ice", "/search?q=absent", "/sitemap.xml"} {
+			startedAt := time.Now()
+			if f.checkPage(t, route, http.StatusServiceUnavailable, "has not stored epoch=2"); time.Since(startedAt) >= sourceTimeout {
+				t.Errorf("GET %s took %v, expected less than sourceTimeout=%v", route, time.Since(startedAt), sourceTimeout)
+			}
+		}
+	})
+}
+
+func TestExcludedMirrorWarnsAndNeverOffersItself(t *testing.T) {
+	f := newFixture(t)
+	const warning = "This mirror is excluded"
+	hashRoute := "/search?q=" + content.DescribeBytes([]byte("a,b")).ID.String()
+	f.site.config.ListWarnings = func() []string { return []string{warning} }
+	f.site.config.FindDownloadURL = func() string { return "https://other.example" }
+	for _, route := range []string{hashRoute, "/datasets/polar/ice"} {
+		f.checkPage(t, route, http.StatusOK, warning, `href="https://other.example/`, "!./files/", "!./epochs/")
+	}
+	f.site.config.FindDownloadURL = func() string { return "" }
+	for _, route := range []string{hashRoute, "/datasets/polar/ice"} {
+		f.checkPage(t, route, http.StatusOK, "grid", "!./files/", "!./epochs/", `!href="files/`, `!href="epochs/`)
+	}
+	f.checkPage(t, "/datasets/absent", http.StatusNotFound, warning)
 }

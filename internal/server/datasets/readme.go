@@ -80,7 +80,7 @@ func rewriteNode(node ast.Node, source []byte, filesLink string) {
 	case *ast.Heading:
 		node.Level = min(node.Level+2, 6) // The page has levels 1 and 2.
 	case *ast.AutoLink:
-		if node.SetAttributeString("rel", "nofollow"); resolveLink(node.URL(source), "") == nil {
+		if node.SetAttributeString("rel", "nofollow"); resolveLink(node.URL(source), filesLink) == nil {
 			parent.ReplaceChild(parent, node, ast.NewString(node.Label(source)))
 		}
 	case *ast.Link:
@@ -103,7 +103,7 @@ func rewriteNode(node ast.Node, source []byte, filesLink string) {
 	}
 }
 
-// resolveLink returns nil for a scheme that could run a script or a program.
+// resolveLink returns nil for a scheme that could run a script or a program, and for a relative link if filesLink is "".
 func resolveLink(destination []byte, filesLink string) []byte {
 	target := string(util.URLEscape(destination, true))
 	switch parsed, err := url.Parse(target); {
@@ -111,6 +111,8 @@ func resolveLink(destination []byte, filesLink string) []byte {
 		return nil
 	case parsed.Scheme != "" || parsed.Host != "" || parsed.Path == "":
 		return destination
+	case filesLink == "":
+		return nil
 	}
 	return []byte(filesLink + strings.TrimPrefix(string(destination), "/"))
 }

@@ -3,8 +3,10 @@ package datasets
 import (
 	"encoding/xml"
 	"fmt"
+	"html"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 const noMatchText = "No data set or path matches"
@@ -121,5 +124,48 @@ func TestSearchWaitsForItsShareOfTheCPU(t *testing.T) {
 		if actual := time.Since(startedAt); actual < 690*time.Second || actual > 700*time.Second {
 			t.Errorf("100 s of searches took %v, expected a tenth of a core after the first 30 s", actual)
 		}
+	})
+}
+
+func TestSearchFindsWhatAReaderPastesOrTypes(t *testing.T) {
+	f := newFixture(t)
+	f.publish(map[string]string{"a/CITATION.cff": "title: Land–sea contrast\nauthors: [{given-names: Søren, family-names: Łukasiewicz}, {name: Đặng O’Brien}]"})
+	for _, text := range []string{`"sea ice"`, "“sea ice”", "Müller, Zoë; Polar Institute (2026).", "https://doi.org/10.5555/ice.21."} {
+		f.checkPage(t, "/search?q="+url.QueryEscape(text), http.StatusOK, "Data sets: 1", "Arctic sea ice")
+	}
+	for _, text := range []string{"soren lukasiewicz", "dang o'brien", "land-sea"} {
+		f.checkPage(t, "/search?q="+url.QueryEscape(text), http.StatusOK, "Data sets: 1", "Land–sea")
+	}
+	f.checkPage(t, "/search?q="+url.QueryEscape(`"*.csv"`), http.StatusOK, ">polar/ice/data/grid.csv<")
+	for _, text := range []string{";", "oth*.", ".ice"} {
+		f.checkPage(t, "/search?q="+url.QueryEscape(text), http.StatusOK, noMatchText)
+	}
+}
+
+func TestSearchPageListsLivePathsAsText(t *testing.T) {
+	f, files := newFixture(t), map[string]string{hostileText + "/a": ""}
+	for index := range searchPageSize + 1 {
+		files[fmt.Sprintf("many/a&%03d", index)] = ""
+	}
+	f.publish(files)
+	if body := f.checkPage(t, "/search?q="+url.QueryEscape(hostileText), http.StatusOK, "<bdi>"+hostileText+"/<", "!Continue"); strings.Contains(body, "<img") {
+		t.Errorf("a path has become markup:\n%s", body)
+	}
+	body := f.checkPage(t, "/search?q=a%26&path=many", http.StatusOK, ">many/a&099<", "!path=many/a&100", "Continue")
+	link := regexp.MustCompile(`rel="next" href="\.([^"]*)"`).FindStringSubmatch(body)[1]
+	f.checkPage(t, html.UnescapeString(link), http.StatusOK, ">many/a&100<", "!many/a&099", "!Continue")
+	f.ledger.Retire("withdrawn", "other.txt")
+	f.checkPage(t, "/search?q=other", http.StatusOK, noMatchText)
+	f.publish(map[string]string{"other.txt": "again"})
+	f.checkPage(t, "/search?q=other", http.StatusOK, ">other.txt<")
+}
+
+func TestKnownIssueFirstSearchBuildsAMirrorsIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		time.Sleep(time.Hour)
+		previousCount := f.readCount.Load()
+		f.checkPage(t, "/search?q=arctic", http.StatusOK, "Data sets: 1")
+		knownissue.ExpectFailure(t, f.readCount.Load() == previousCount, "the search waited for readCount=%d", f.readCount.Load()-previousCount)
 	})
 }

@@ -27,6 +27,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
@@ -52,6 +53,8 @@ type Config struct {
 	FindTag lookup.TagFinder
 	// Bandwidth paces the responses, and Serve runs it. The default has no rate.
 	Bandwidth *bandwidth.Limiter
+	// Usage, if set, counts what is sent to readers.
+	Usage usage.RecordFunc
 	// Tokens, if set, gives audits, repairs and saves their reserved bandwidth.
 	Tokens *objects.Tokens
 	// TrustedProxies may name the client in X-Forwarded-For, which Fallback sees as RemoteAddr.
@@ -99,7 +102,7 @@ func New(config Config) (*Gateway, error) {
 		Replica: replica, Reader: reader, Local: config.Local, Tokens: config.Tokens, ServerID: config.ServerID, Memory: config.Memory, Fallback: config.Fallback, Usage: config.Usage,
 	}}
 	files := plain.NewFiles(plain.Config{
-		Catalog: config.Catalog, Replica: replica, Reader: reader, ServerID: config.ServerID, HasHTTPSURL: httpwire.IsHTTPS(config.PublicURL), Redirects: config.Redirects,
+		Catalog: config.Catalog, Replica: replica, Reader: reader, ServerID: config.ServerID, HasHTTPSURL: httpwire.IsHTTPS(config.PublicURL), Redirects: config.Redirects, Usage: config.Usage,
 	})
 	pathPrefix := strings.TrimRight(publicURL.Path, "/")
 	serviceRoute := newPlainRoute("", func(r *plain.Request, path string) error {
@@ -126,7 +129,7 @@ func New(config Config) (*Gateway, error) {
 
 func listRoutes(verifying *objects.Handler, files *plain.Files, findTag lookup.TagFinder) []httpserver.Route {
 	listings := listing.New(files.Catalog)
-	paths := &pathRouter{files: files, listings: listings, s3: &s3.Handler{Files: files, Listings: listings}, zips: zipstream.New(files.Catalog, files.Reader, files.Selector)}
+	paths := &pathRouter{files: files, listings: listings, s3: &s3.Handler{Files: files, Listings: listings}, zips: zipstream.New(files.Catalog, files.Reader, files.Selector, files.Usage)}
 	root := newPlainRoute("/files", addTagRedirect(findTag, paths.serveLatestRoot))
 	root.IsExact = true
 	return []httpserver.Route{

@@ -301,7 +301,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 				Directory: filepath.Join(n.config.DataDirectory, "cache"), CapacityBytes: int64(n.config.Cache.Size),
 				GetSpareBytes: s.Holdings.SpareBytes, HasSpareInodes: s.Holdings.HasSpareInodes,
 			},
-			Inbound: s.inbound, Deliveries: s.Auditor.Deliveries(), Usage: s.meter.Record, Logger: n.logger, Metrics: s.metrics,
+			Inbound: s.inbound, Deliveries: s.Auditor.Deliveries(), Logger: n.logger, Metrics: s.metrics,
 		},
 		PublicURL: n.config.Public.URL, Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, TrustedProxies: trustedProxies,
 		Redirects: plain.Redirects{RedirectAtCap: n.config.Public.RedirectAtCap, IsClaimant: func(server signing.PublicKey, id content.ID) bool {
@@ -312,7 +312,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: s.catalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
 		},
-		Bandwidth: s.bandwidth, FindTag: catalog.NewLedgerTagFinder(s.catalog),
+		Bandwidth: s.bandwidth, Usage: s.meter.Record, FindTag: catalog.NewLedgerTagFinder(s.catalog),
 	})
 	if err != nil {
 		return err
@@ -325,6 +325,13 @@ func (n *node) buildGateway(s *Services) (err error) {
 				ownState = own.State
 			}
 			return dashboard.SelectDownloadURL(n.config.Public.URL, ownState, snapshot)
+		},
+		ListWarnings: func() []string {
+			status, err := apiHandler.BuildStatus()
+			if err != nil {
+				return []string{"This mirror cannot determine its own state, so its view may be wrong."}
+			}
+			return status.ListWarnings()
 		},
 	})
 	s.Holdings.SetCache(s.gateway.Reader.Cache())

@@ -23,6 +23,6 @@ type History interface {
 	// ScanChanges visits the changes after fromEpoch and up to toEpoch in byte order. Its cost grows with their number.
 	ScanChanges(ctx context.Context, fromEpoch, toEpoch uint64, visit func(Change)) error
 	MeasureDirectory(ctx context.Context, directory string, epoch uint64) (Totals, error)
-	// ListTags returns the tags of directory in byte order.
-	ListTags(ctx context.Context, directory string) ([]Tag, error)
+	// ListTags returns the tags of directory in byte order, as of minEpoch or a later one.
+	ListTags(ctx context.Context, directory string, minEpoch uint64) ([]Tag, error)
 }

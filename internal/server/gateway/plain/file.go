@@ -89,16 +89,16 @@ func (h *Files) serveFile(r *Request, file lookup.File, kind lookup.ReferenceKin
 		}
 		r.WriteHeader(status, selected.Length)
 	}}
+	output := h.Usage.WrapWriter(body, file.Path, selected.Offset)
 	if r.isBySHA256 && selected.Length == size && !r.IsHead {
-		return body.Finish(h.copyCheckingSHA256(r.Context, file, body))
+		return body.Finish(h.copyCheckingSHA256(r.Context, file, output))
 	}
 	if r.IsHead || size == 0 {
 		body.Begin()
 		return nil
 	}
-	var output io.Writer = body
 	if r.IsRclone && r.livePath != "" {
-		output = &liveVersionWriter{Writer: body, ctx: r.Context, catalog: h.Catalog, path: r.livePath, object: file.Object, checkedAt: time.Now()}
+		output = &liveVersionWriter{Writer: output, ctx: r.Context, catalog: h.Catalog, path: r.livePath, object: file.Object, checkedAt: time.Now()}
 	}
 	return body.Finish(h.Reader.CopyRange(r.Context, file, selected, output))
 }
@@ -123,7 +123,7 @@ func (h *Files) serveMultipart(r *Request, file lookup.File, described *represen
 		body.Preamble = formatPartHeader(selected)
 		err := h.Reader.CheckWithdrawn(file)
 		if err == nil {
-			err = h.Reader.CopyRange(r.Context, file, selected, body)
+			err = h.Reader.CopyRange(r.Context, file, selected, h.Usage.WrapWriter(body, file.Path, selected.Offset))
 		}
 		if err != nil {
 			return body.Finish(err)

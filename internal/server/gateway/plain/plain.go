@@ -16,6 +16,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
@@ -31,6 +32,8 @@ type Config struct {
 	ServerID signing.PublicKey
 	// HasHTTPSURL is set if the server's public URL is HTTPS.
 	HasHTTPSURL bool
+	// Usage, if set, counts what is sent.
+	Usage usage.RecordFunc
 	Redirects
 }
 

@@ -42,7 +42,7 @@ func (r *Reader) CopyRange(ctx context.Context, file lookup.File, selected conte
 	}
 	r.config.Deliveries.RecordSpan(file.Object.ID, selected)
 	c := &rangeCopier{
-		reader: r, ctx: ctx, file: file, output: rateMeter{writer: r.config.Usage.WrapWriter(output, file.Path, selected.Offset)},
+		reader: r, ctx: ctx, file: file, output: rateMeter{writer: output},
 		start: selected.Offset, offset: selected.Offset, end: selected.Offset + selected.Length,
 	}
 	if err := c.copyLocal(); !errors.Is(err, errNoLocalCopy) {

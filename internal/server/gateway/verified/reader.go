@@ -19,7 +19,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
@@ -58,8 +57,6 @@ type Config struct {
 	Inbound *inbound.Limiter
 	// Deliveries, if set, records every span of a file that is sent, for the auditors of its other holders.
 	Deliveries *delivery.Log
-	// Usage, if set, counts what is sent to readers.
-	Usage usage.RecordFunc
 	// Memory, if set, is shared with the Reader's caller.
 	Memory  *bandwidth.Memory
 	Logger  *slog.Logger

@@ -8,12 +8,14 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"regexp"
 	"strings"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
@@ -31,13 +33,17 @@ const (
 	readOverheadBytes = 32 << 10
 )
 
+// traversalPattern matches a name that is absolute, or has a ".." segment, where a backslash is a separator.
+var traversalPattern = regexp.MustCompile(`^(\\|[A-Za-z]:)|(^|[/\\])\.\.([/\\]|$)`)
+
 // archive is a directory in one epoch, so it has the same bytes on every server. It is listed once
 // for each part, and holds only the CRCs in between.
 type archive struct {
-	catalog   lookup.Catalog
-	reader    Reader
-	directory string
-	epoch     uint64
+	catalog     lookup.Catalog
+	reader      Reader
+	recordUsage usage.RecordFunc
+	directory   string
+	epoch       uint64
 	// checksumList and the counts are set by measure.
 	checksumList         member
 	fileCount, byteCount int64
@@ -73,6 +79,9 @@ func (a *archive) measure(ctx context.Context) error {
 	}
 	var measured layout
 	err := a.listMembers(ctx, func(m member, file lookup.File) error {
+		if strings.ContainsAny(m.name, `\:`) && traversalPattern.MatchString(m.name) {
+			return httpserver.NewStatusError(http.StatusForbidden, "path=%q is not put in a ZIP, because Windows could extract it outside the output directory; use \"mirrormesh get -r\"", file.Path)
+		}
 		measured.addMember(m, 0)
 		a.checksumList.size += int64(len(formatChecksumLine(m, file)))
 		a.checksumList.modifiedUnix = max(a.checksumList.modifiedUnix, m.modifiedUnix)
@@ -97,7 +106,7 @@ func (a *archive) write(ctx context.Context, memory *semaphore.Weighted, output 
 	defer queue.discard()
 	defer cancel()
 	err := a.listMembers(ctx, func(m member, file lookup.File) error {
-		return queue.add(&queuedMember{member: m, checkWithdrawn: func() error { return a.reader.CheckWithdrawn(file) }, copyData: func(output io.Writer) error {
+		return queue.add(&queuedMember{member: m, path: file.Path, recordUsage: a.recordUsage, checkWithdrawn: func() error { return a.reader.CheckWithdrawn(file) }, copyData: func(output io.Writer) error {
 			if m.size == 0 {
 				return nil
 			}
@@ -133,6 +142,9 @@ func (a *archive) write(ctx context.Context, memory *semaphore.Weighted, output 
 
 type queuedMember struct {
 	member
+	// recordUsage, if set, counts the data of path when it is written, and not when it is read ahead.
+	path           string
+	recordUsage    usage.RecordFunc
 	checkWithdrawn func() error
 	copyData       func(io.Writer) error
 	// done is nil unless the member is read ahead. data and err are set before it is closed.
@@ -171,7 +183,7 @@ func (q *memberQueue) add(m *queuedMember) (err error) {
 
 func (q *memberQueue) writeFirst() error {
 	first, crc := q.members[0], crc32.NewIEEE()
-	output := io.MultiWriter(crc, q.output)
+	output := io.MultiWriter(crc, first.recordUsage.WrapWriter(q.output, first.path, 0))
 	err := first.checkWithdrawn()
 	switch {
 	case err != nil:

@@ -16,6 +16,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
@@ -43,17 +44,18 @@ type Handler struct {
 	catalog              lookup.Catalog
 	reader               Reader
 	selector             plain.MirrorSelector
+	recordUsage          usage.RecordFunc
 	memory, measurements *semaphore.Weighted
 }
 
-// New returns a Handler. If selector is not nil, it redirects each download to a mirror.
-func New(catalog lookup.Catalog, reader Reader, selector plain.MirrorSelector) *Handler {
-	return &Handler{catalog, reader, selector, semaphore.NewWeighted(readAheadBytes), semaphore.NewWeighted(maxMeasureCount)}
+// New returns a Handler. If selector is not nil, it redirects each download to a mirror. recordUsage may be nil.
+func New(catalog lookup.Catalog, reader Reader, selector plain.MirrorSelector, recordUsage usage.RecordFunc) *Handler {
+	return &Handler{catalog, reader, selector, recordUsage, semaphore.NewWeighted(readAheadBytes), semaphore.NewWeighted(maxMeasureCount)}
 }
 
 // Serve sends directory, a clean path, as of epoch, which is certified.
 func (h *Handler) Serve(r *plain.Request, directory string, epoch uint64) error {
-	zipped := &archive{catalog: h.catalog, reader: h.reader, directory: directory, epoch: epoch}
+	zipped := &archive{catalog: h.catalog, reader: h.reader, recordUsage: h.recordUsage, directory: directory, epoch: epoch}
 	if err := h.measurements.Acquire(r.Context, 1); err != nil {
 		return err
 	}

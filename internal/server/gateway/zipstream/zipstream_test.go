@@ -9,14 +9,17 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
@@ -180,5 +183,48 @@ func TestChecksumListAvoidsTheNameOfTheDirectory(t *testing.T) {
 	}
 	if actual, err := io.ReadAll(list); err != nil || !strings.HasSuffix(string(actual), "  SHA256SUMS/a\n") {
 		t.Errorf("the checksum list is %q: %v", actual, err)
+	}
+}
+
+func TestArchiveHasNoNameThatLeavesItsDirectoryOnWindows(t *testing.T) {
+	for path, expected := range map[string]int{
+		`d/..\..\a.bat`: http.StatusForbidden, `d/a\../..\b`: http.StatusForbidden, `\d/a`: http.StatusForbidden, `C:/a`: http.StatusForbidden,
+		`d/a\..b`: http.StatusOK, `d/C:`: http.StatusOK,
+	} {
+		catalog := gatewaytest.NewCatalog()
+		server := gatewaytest.StartServer(t, catalog)
+		gatewaytest.Publish(catalog, path, []byte("a"), server)
+		directory, _, _ := strings.Cut(path, "/")
+		server.ExpectStatus("/epochs/1/zip/"+url.PathEscape(directory), expected)
+	}
+}
+
+func TestOnlyWhatIsSentCountsAsADownload(t *testing.T) {
+	catalog := gatewaytest.NewCatalog()
+	var downloadCount, byteCount atomic.Int64
+	server := gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
+		config.Usage = func(_ string, counts usage.Counts) {
+			downloadCount.Add(counts.DownloadCount)
+			byteCount.Add(counts.ByteCount)
+		}
+	})
+	const size = 2 << 20
+	object := gatewaytest.Publish(catalog, "d/1", newRandomData(size), server)
+	gatewaytest.Publish(catalog, "d/2", []byte("no holder"))
+	gatewaytest.Publish(catalog, "d/3", newRandomData(size), server)
+	catalog.SetMirrors(server)
+	for _, test := range []struct {
+		target   string
+		headers  []string
+		expected [2]int64
+	}{
+		{"/metalink/d/1?pieces=all", nil, [2]int64{}}, {"/epochs/3/zip/d", nil, [2]int64{1, size}},
+		{"/files/d/1", nil, [2]int64{1, size}}, {"/sha256/" + object.SHA256.String(), nil, [2]int64{1, size}},
+		{"/files/d/1", []string{"Range", "bytes=5-9"}, [2]int64{0, 5}}, {"/files/d/1", []string{"Range", "bytes=0-1,90000-90002"}, [2]int64{1, 5}},
+	} {
+		response := server.Fetch("GET", test.target, test.headers...)
+		if actual := [2]int64{downloadCount.Swap(0), byteCount.Swap(0)}; actual != test.expected || response.Status >= http.StatusMultipleChoices {
+			t.Errorf("GET %s %q: status=%d, downloads and bytes = %v, expected %v", test.target, test.headers, response.Status, actual, test.expected)
+		}
 	}
 }
