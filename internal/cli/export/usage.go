@@ -3,6 +3,7 @@ package export
 import (
 	"encoding/csv"
 	"io"
+	"regexp"
 	"strconv"
 	"unicode"
 	"unicode/utf8"
@@ -15,9 +16,17 @@ var usageColumns = []string{
 	"audited_bytes", "free_bytes", "availability", "answered_count", "server_count", "counted_since", "note",
 }
 
-// protectCell puts an apostrophe before text that a spreadsheet could read as a formula, a number or a date: any that does not start with a letter.
+var (
+	// valuePattern matches the English dates and truth values that start with a letter.
+	valuePattern = regexp.MustCompile(`(?i)^((jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)[-./, ]*\d[-./,: \d]*|true|false)\s*$`)
+	// innerFormulaPattern matches the start of a formula for a spreadsheet that splits at semicolons or tabs, and so misreads the quoting.
+	innerFormulaPattern = regexp.MustCompile(`([;\t\r\n])([" ]*[-=+@])`)
+)
+
+// protectCell puts an apostrophe before text that a spreadsheet could read as a formula, a number, a date or a truth value.
 func protectCell(text string) string {
-	if first, _ := utf8.DecodeRuneInString(text); text != "" && !unicode.IsLetter(first) {
+	text = innerFormulaPattern.ReplaceAllString(text, "$1'$2")
+	if first, _ := utf8.DecodeRuneInString(text); text != "" && (!unicode.IsLetter(first) || valuePattern.MatchString(text)) {
 		return "'" + text
 	}
 	return text

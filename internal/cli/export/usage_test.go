@@ -10,8 +10,9 @@ import (
 )
 
 func TestNamesStayTextInTheUsageCSV(t *testing.T) {
-	for name, isProtected := range map[string]bool{
-		"=1+1": true, "+1": true, "-1": true, "@SUM(A1)": true, "\t=1": true, " =1": true, "＝1": true, "2026/03": true, "'a": true, "été,\"=1\n": false,
+	for name, expected := range map[string]string{
+		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", "\t=1": "'\t'=1", " =1": "' =1", "＝1": "'＝1", "2026/03": "'2026/03", "'a": "''a", "été,\"=1\n": "été,\"=1\n",
+		"March 2024": "'March 2024", "may-5": "'may-5", "TRUE": "'TRUE", "marine/2024": "marine/2024", "a;=1+1;": "a;'=1+1;", "a\n=1": "a\n'=1",
 	} {
 		var output bytes.Buffer
 		err := WriteUsageCSV(&output, report.Usage{
@@ -21,10 +22,6 @@ func TestNamesStayTextInTheUsageCSV(t *testing.T) {
 		rows, readErr := csv.NewReader(&output).ReadAll()
 		if err != nil || readErr != nil {
 			t.Fatal(err, readErr)
-		}
-		expected := name
-		if isProtected {
-			expected = "'" + name
 		}
 		for _, actual := range []string{rows[2][3], rows[3][3], rows[3][4], rows[3][13], rows[4][2], rows[5][2]} {
 			if actual != expected {
