@@ -21,7 +21,7 @@ type Usage struct {
 	DataSets  []DataSetUsage  `json:"data_sets"`
 	Days      []DataSetUsage  `json:"days"`
 	Operators []OperatorUsage `json:"operators"`
-	// MissingServers did not answer for some of the days, gave an invalid answer, or were not asked.
+	// MissingServers did not answer for some of the days, have lost some, gave an invalid answer, or were not asked.
 	MissingServers []MissingServer `json:"missing_servers"`
 	// CreatedAt is the time of the audited bytes and the free space.
 	CreatedAt time.Time `json:"created_at"`
@@ -40,7 +40,7 @@ type DataSetUsage struct {
 // OperatorUsage is one operator's contribution.
 type OperatorUsage struct {
 	Operator string `json:"operator"`
-	// AnsweredCount of its ServerCount active servers have stated every day. If that is fewer, their sums are lower bounds.
+	// AnsweredCount of its ServerCount active servers have stated every day. Its sums are lower bounds if MissingServers has any server of it.
 	ServerCount   int `json:"server_count"`
 	AnsweredCount int `json:"answered_count"`
 	// CountedSince is the day from which each server that answered has counts, if that is after From.

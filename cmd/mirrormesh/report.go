@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -102,7 +103,7 @@ func printReport(output io.Writer, result report.Usage) {
 		printLine(output, "The counts begin on %s. Earlier days are unknown.", result.CountedSince)
 	}
 	if isIncomplete {
-		printLine(output, "The counts lack %d of the servers, which are named at the end.", len(result.MissingServers))
+		printLine(output, "The counts of %d of the servers are missing or incomplete. They are named at the end.", len(result.MissingServers))
 	}
 	printLine(output, "\nOPERATOR\tANSWERED\tAUDITED\tFREE\tDOWNLOADS\tSERVED\tAVAILABILITY")
 	for _, row := range result.Operators {
@@ -110,7 +111,8 @@ func printReport(output io.Writer, result report.Usage) {
 		if row.Availability != nil {
 			availability = fmt.Sprintf("%.2f%%", math.Floor(*row.Availability*10_000)/100) // An outage never rounds to 100%.
 		}
-		lacksCounts := lacksServers || row.CountedSince > result.CountedSince
+		// An excluded or removed server is missing, although it is not among ServerCount.
+		lacksCounts := row.CountedSince > result.CountedSince || slices.ContainsFunc(result.MissingServers, func(server report.MissingServer) bool { return server.Operator == row.Operator })
 		printLine(output, "%s\t%d of %d\t%s\t%s\t%s\t%s\t%s", escapeText(row.Operator), row.AnsweredCount, row.ServerCount, formatBytes(row.AuditedBytes),
 			formatStated(row.FreeBytes, lacksServers, formatBytes), formatStated(row.DownloadCount, lacksCounts, formatInteger),
 			formatStated(row.ServedBytes, lacksCounts, formatBytes), availability)
@@ -126,5 +128,5 @@ func printReport(output io.Writer, result report.Usage) {
 	if isIncomplete {
 		printLine(output, "")
 	}
-	printMissingServers(output, "No statement from", result.MissingServers)
+	printMissingServers(output, "No complete statement from", result.MissingServers)
 }

@@ -42,7 +42,9 @@ func collectView(ctx context.Context, c *session.Client, snapshot *audit.Snapsho
 	fetch := newFetcher(c)
 	return history.CollectView(history.Query{
 		Servers: audit.DescribeServers(snapshot, snapshot.Servers...), Policy: snapshot.Members.ResolvePolicy(c.Genesis.Policy), Since: since, Now: snapshot.Time,
-		FetchLog: func(server report.Server, route string) ([]byte, error) { return fetch(ctx, server, route, history.MaxLogBytes) },
+		FetchLog: func(server report.Server, route string) ([]byte, error) {
+			return fetch(ctx, server, route, history.MaxLogBytes)
+		},
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 )
 
@@ -40,7 +42,28 @@ type serverAccount struct {
 	counts                usage.Counts
 	freeBytes             int64
 	firstCountedDay       usage.Day
-	err                   error
+	// unrecordedDays are those that it has marked so. It is not asked for days long before firstCountedDay.
+	unrecordedDays []usage.Day
+	timeline       history.Timeline
+	err            error
+}
+
+// maxUncountedDuration exceeds the time for which a stopped server stays verified.
+const maxUncountedDuration = 10 * time.Minute
+
+// checkDays sets err if the server has no record of a day from firstDay to lastDay on which the logs say that it served readers.
+func (s *serverAccount) checkDays(firstDay, lastDay usage.Day, measure func(start, end time.Time) (observed, verified time.Duration)) {
+	var lostDays []usage.Day
+	for day := firstDay; day <= lastDay && s.err == nil; day++ {
+		if day < s.firstCountedDay || slices.Contains(s.unrecordedDays, day) {
+			if _, verified := measure(day.Start(), (day + 1).Start()); verified > maxUncountedDuration {
+				lostDays = append(lostDays, day)
+			}
+		}
+	}
+	if len(lostDays) > 0 {
+		s.err = fmt.Errorf("it has lost its counts of dayCount=%d on which it was verified, from %s to %s", len(lostDays), lostDays[0], lostDays[len(lostDays)-1])
+	}
 }
 
 // collectStatements asks every server for every day of totals, the newest first.
@@ -87,6 +110,11 @@ func addStatement(ctx context.Context, fetch fetchFunc, server *serverAccount, t
 	}
 	if statement.Server != server.ID {
 		return fmt.Errorf("its URL is answered by server=%s", statement.Server)
+	}
+	for day := from; day <= to; day++ {
+		if statement.UnrecordedDays>>(day-from)&1 != 0 {
+			server.unrecordedDays = append(server.unrecordedDays, day)
+		}
 	}
 	server.counts = server.counts.Add(totals.addStatement(statement, from))
 	server.hasAnswered, server.freeBytes, server.firstCountedDay = true, statement.FreeBytes, min(max(statement.FirstCountedDay, 0), totals.lastDay+1)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/url"
 	"slices"
@@ -81,6 +82,41 @@ func TestLiarsAndSilentServersDoNotBreakTheReport(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestServerThatHasLostDaysIsNamed(t *testing.T) {
+	statements := map[string]usage.Statement{
+		"wiped": {FirstCountedDay: today - 1}, "restored": {UnrecordedDays: 0b110}, "new": {FirstCountedDay: today - 1}, "stopped": {UnrecordedDays: 0b110}, "idle": {},
+	}
+	var operators []*operatorAccount
+	for _, name := range slices.Sorted(maps.Keys(statements)) {
+		operators = append(operators, createOperator(name, 1))
+	}
+	totals := newTotals(today-4, today, nil)
+	collectStatements(t.Context(), func(_ context.Context, server report.Server, route string, _ int64) ([]byte, error) {
+		statement := statements[server.Operator]
+		statement.Server = server.ID
+		return answerRoute(route, statement, nil)
+	}, operators, totals)
+	for _, operator := range operators {
+		operator.servers[0].checkDays(today-4, today, func(start, end time.Time) (observed, verified time.Duration) {
+			if operator.name == "new" || operator.name == "stopped" {
+				return end.Sub(start), time.Minute
+			}
+			return end.Sub(start), end.Sub(start)
+		})
+	}
+	var actual []string
+	for _, server := range totals.describe(operators).MissingServers {
+		actual = append(actual, server.Operator+": "+server.Reason)
+	}
+	expected := []string{
+		"restored: it has lost its counts of dayCount=2 on which it was verified, from 2024-10-01 to 2024-10-02",
+		"wiped: it has lost its counts of dayCount=3 on which it was verified, from 2024-09-30 to 2024-10-02",
+	}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("missing servers = %q, expected %q", actual, expected)
+	}
 }
 
 // BenchmarkLargeReport sums 30 days in which each of 1,300 servers has served each of 10,000 data sets. It uses no network.

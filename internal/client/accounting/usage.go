@@ -49,11 +49,17 @@ func FetchUsage(ctx context.Context, c *session.Client, from, to time.Time, omit
 	operators := groupByOperator(snapshot, omittedOperators)
 	collectStatements(ctx, newFetcher(c), operators, totals)
 	fetches.Wait()
+	for _, operator := range operators {
+		for _, server := range operator.servers {
+			server.timeline = view.BuildTimeline(server.ID)
+			server.checkDays(firstDay, lastDay, server.timeline.Measure)
+		}
+	}
 	result := totals.describe(operators)
 	result.Archive, result.CreatedAt = c.Genesis.Name, snapshot.Time.UTC()
 	for index, operator := range operators {
 		result.Operators[index].AuditedBytes = auditedBytes[operator.index]
-		addAvailability(&result.Operators[index], operator, view, firstDay.Start(), (lastDay + 1).Start())
+		addAvailability(&result.Operators[index], operator, firstDay.Start(), (lastDay + 1).Start())
 	}
 	return result, ctx.Err()
 }
@@ -104,10 +110,10 @@ func groupByOperator(snapshot *audit.Snapshot, omittedOperators []string) []*ope
 	return slices.DeleteFunc(operators, func(operator *operatorAccount) bool { return len(operator.servers) == 0 })
 }
 
-func addAvailability(row *report.OperatorUsage, operator *operatorAccount, view *history.View, start, end time.Time) {
+func addAvailability(row *report.OperatorUsage, operator *operatorAccount, start, end time.Time) {
 	var observedSeconds, verifiedSeconds float64
 	for _, server := range operator.servers {
-		observed, verified := view.BuildTimeline(server.ID).Measure(start, end)
+		observed, verified := server.timeline.Measure(start, end)
 		observedSeconds, verifiedSeconds = observedSeconds+observed.Seconds(), verifiedSeconds+verified.Seconds()
 	}
 	if row.ObservedSeconds = int64(observedSeconds); observedSeconds > 0 {

@@ -13,9 +13,11 @@ import (
 const (
 	// Route returns an encoded [Statement]. Its parameters "from" and "to" are dates, both included.
 	Route = "/v1/usage"
-	// These bound one statement.
-	MaxDayCount       = 31
-	MaxDataSetCount   = 50_000
+	// MaxDayCount bounds the days of a statement.
+	MaxDayCount = 31
+	// MaxDataSetCount bounds the data sets of a statement.
+	MaxDataSetCount = 50_000
+	// MaxStatementBytes bounds an encoded statement.
 	MaxStatementBytes = 32 << 20
 	// maxDailyBytes is a day at 100 Gbit/s, and maxDailyDownloadCount one at a million downloads a second.
 	maxDailyBytes, maxDailyDownloadCount = 12_500_000_000 * secondsPerDay, 1_000_000 * secondsPerDay
@@ -56,6 +58,8 @@ type Statement struct {
 	DataSets        []string `cbor:"4,keyasint,omitempty"`
 	// Days has, for each day, rows of three LEB128 numbers: an index of DataSets, the downloads and the bytes.
 	Days [][]byte `cbor:"5,keyasint"`
+	// UnrecordedDays has bit n set if the server has no record of Days[n], not even an empty one: it did not run, or has lost it.
+	UnrecordedDays uint32 `cbor:"6,keyasint,omitempty"`
 
 	indexes map[string]int
 }

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
@@ -191,6 +192,8 @@ func describeError(err error, logger *slog.Logger) (status int, message string) 
 		return http.StatusNotFound, err.Error()
 	case errors.Is(err, lookup.ErrRetired):
 		return http.StatusGone, err.Error()
+	case errors.Is(err, model.ErrUnavailable):
+		return http.StatusServiceUnavailable, "no mirror of the archive answers this server"
 	case errors.Is(err, context.DeadlineExceeded):
 		return http.StatusServiceUnavailable, fmt.Sprintf("this server is busy, and could not build the page within %v", requestTimeout)
 	}

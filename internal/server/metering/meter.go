@@ -7,8 +7,10 @@ package metering
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -137,6 +139,9 @@ func (m *Meter) buildStatement(from, to usage.Day) (statement usage.Statement, e
 		current, isOpen := open[day]
 		if !isOpen {
 			current.counts = dayCounts{}
+			if _, err := os.Stat(formatDayPath(m.config.Directory, day)); errors.Is(err, fs.ErrNotExist) {
+				statement.UnrecordedDays |= 1 << (day - from)
+			}
 		}
 		if !current.isLoaded {
 			err = current.counts.addFile(formatDayPath(m.config.Directory, day))

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 const today = usage.Day(20_000)
@@ -141,4 +142,30 @@ func BenchmarkCountRead(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestStatementTellsALostDayFromOneWithoutReads(t *testing.T) {
+	f := newFixture(t, "a")
+	for day := today; day < today+3; day++ {
+		f.day = day
+		f.requireDownloads(day, nil)
+	}
+	if err := os.Remove(formatDayPath(f.config.Directory, today+1)); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := f.buildStatement(today-1, today+2); err != nil || actual.UnrecordedDays != 0b0101 {
+		t.Errorf("UnrecordedDays = %04b, %v, expected 0101", actual.UnrecordedDays, err)
+	}
+}
+
+func TestKnownIssueCountsLostWithinADayAreNotReported(t *testing.T) {
+	f := newFixture(t, "a")
+	f.download("a")
+	f.requireDownloads(today, map[string]int64{usage.NoDataSet: 1})
+	f.config.Directory = t.TempDir() // A new disk.
+	actual, err := New(f.config).buildStatement(today, today)
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownissue.ExpectFailure(t, actual.UnrecordedDays != 0, "the day counts as recorded, with rows=%x", actual.Days[0])
 }
