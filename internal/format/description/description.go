@@ -30,6 +30,9 @@ var Names = []string{CitationName, DataCiteName}
 // MaxBytes bounds a description file, and its text after YAML aliases are expanded.
 const MaxBytes = 1 << 20
 
+// maxItemCount bounds the authors, licences and keywords together, each of which costs a page far more than its bytes.
+const maxItemCount = 20_000
+
 // Author is a person, who has a FamilyName or a GivenName, or else has only a Name.
 type Author struct {
 	Name, GivenName, FamilyName string
@@ -84,6 +87,9 @@ func Parse(name string, data []byte) (parsed Description, err error) {
 		parsed, err = parseCitation(text)
 	} else {
 		parsed, err = parseDataCite(text)
+	}
+	if itemCount := len(parsed.Authors) + len(parsed.Licenses) + len(parsed.Keywords); itemCount > maxItemCount {
+		return Description{}, fmt.Errorf("it has %d authors, licences and keywords, and the limit is %d", itemCount, maxItemCount)
 	}
 	if byteCount := parsed.measureText(); byteCount > MaxBytes {
 		return Description{}, fmt.Errorf("its fields have %d bytes, and the limit is %d", byteCount, MaxBytes)

@@ -3,6 +3,7 @@ package usage
 import (
 	"maps"
 	"math"
+	"strconv"
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -57,4 +58,22 @@ func FuzzParseStatement(f *testing.F) {
 			})
 		}
 	})
+}
+
+func TestDataSetsPastTheLimitCountAsNone(t *testing.T) {
+	var statement Statement
+	counts := map[string]Counts{}
+	for index := range 50_002 {
+		counts[strconv.Itoa(index)] = Counts{DownloadCount: 1}
+	}
+	statement.AppendDay(counts)
+	parsed, err := ParseStatement(signing.Encode(statement), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual := map[string]int64{}
+	err = parsed.VisitRows(0, func(index int, counts Counts) { actual[parsed.DataSets[index]] += counts.DownloadCount })
+	if err != nil || len(actual) != 50_001 || actual[NoDataSet] != 2 {
+		t.Errorf("nameCount=%d, and %d downloads in no data set, expected 50001 and 2: %v", len(actual), actual[NoDataSet], err)
+	}
 }

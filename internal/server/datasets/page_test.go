@@ -1,6 +1,7 @@
 package datasets
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testbrowser"
 )
@@ -99,11 +101,28 @@ func TestReadmeHasNoMarkupOrUnsafeLinkOfItsOwn(t *testing.T) {
 	for _, source := range []string{
 		strings.Repeat("[a] ", 1000) + "\n\n[a]: http://b/" + strings.Repeat("c", 5000), strings.Repeat("[a](", 16_000),
 		strings.Repeat("|a", 500) + "\n" + strings.Repeat("|-", 500) + strings.Repeat("\na", 250),
+		strings.Repeat("- ", 1000) + "a" + strings.Repeat("\n", 1000), strings.Repeat("*a ", 3000) + strings.Repeat("b_ ", 3000),
 	} {
 		if actual := renderReadme("README.md", source, ""); !strings.HasPrefix(string(actual), "<pre>") {
 			t.Errorf("renderReadme(%.20q) has %d bytes, expected the source as text", source, len(actual))
 		}
 	}
+}
+
+func TestPageListsTheNewestTagsUpToItsLimit(t *testing.T) {
+	f := newFixture(t)
+	f.site.config.History = manyTagsHistory{f.site.config.History}
+	f.checkPage(t, "/datasets/polar/ice", http.StatusOK, ">v1001<", ">v2<", "!>v1<", "lists 1 earlier")
+}
+
+// manyTagsHistory gives every directory 1,001 tags.
+type manyTagsHistory struct{ lookup.History }
+
+func (manyTagsHistory) ListTags(context.Context, string, uint64) (tags []lookup.Tag, _ error) {
+	for index := range uint64(1001) {
+		tags = append(tags, lookup.Tag{Name: fmt.Sprint("v", index+1), Epoch: index + 1})
+	}
+	return tags, nil
 }
 
 var screenshotDirectory = flag.String("screenshots", "", "write a picture of each page to this directory")

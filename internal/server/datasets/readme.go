@@ -51,15 +51,25 @@ func renderReadme(name, content, filesLink string) template.HTML {
 	return template.HTML("<pre>" + template.HTMLEscapeString(content) + "</pre>")
 }
 
-// isCheapToParse bounds the parser's two quadratic costs: each link may scan the rest of its line, and a table pads each row.
+// isCheapToParse bounds the parser's quadratic costs: each link may scan the rest of its line, a table pads each row,
+// each line visits every open list, and each emphasis mark or bracket may visit the earlier ones of its paragraph.
 func isCheapToParse(content string) bool {
-	const maxScannedBytes, maxCellCount = 8 << 20, 100_000
-	var scannedBytes, columnCount, lineCount int
+	const maxScannedBytes, maxCellCount, maxListVisitCount, maxMarkVisitCount = 8 << 20, 100_000, 1_000_000, 8_000_000
+	var scannedBytes, columnCount, lineCount, depth, markCount, markVisitCount int
 	for line := range strings.Lines(content) {
 		scannedBytes += strings.Count(line, "](") * len(line)
 		columnCount, lineCount = max(columnCount, strings.Count(line, "|")), lineCount+1
+		depth = max(depth, len(line)-len(strings.TrimLeft(line, " \t>-+*.)0123456789")))
+		if strings.Trim(line, " \t\r\n") == "" {
+			markCount = 0
+		}
+		for _, character := range line {
+			if strings.ContainsRune("*_~[", character) {
+				markCount, markVisitCount = markCount+1, markVisitCount+markCount
+			}
+		}
 	}
-	return scannedBytes <= maxScannedBytes && columnCount*lineCount <= maxCellCount
+	return scannedBytes <= maxScannedBytes && columnCount*lineCount <= maxCellCount && depth*lineCount <= maxListVisitCount && markVisitCount <= maxMarkVisitCount
 }
 
 // maxRenderedBytes bounds a rendered README, in which each reference repeats its link.

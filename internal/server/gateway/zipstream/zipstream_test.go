@@ -140,6 +140,29 @@ func TestArchiveThatCannotBeCompleteIsRefused(t *testing.T) {
 	}
 }
 
+// repeatingCatalog lists fileCount files of fileBytes each in every directory.
+type repeatingCatalog struct {
+	*gatewaytest.Catalog
+	fileCount, fileBytes int64
+}
+
+func (c repeatingCatalog) List(_ context.Context, _ lookup.ListQuery, visit func(lookup.ListEntry) error) (err error) {
+	for index := int64(0); index < c.fileCount && err == nil; index++ {
+		err = visit(lookup.ListEntry{Name: "a", File: lookup.File{Object: content.Object{Size: c.fileBytes}}})
+	}
+	return err
+}
+
+func TestArchiveIsRefusedPastItsSizeLimit(t *testing.T) {
+	catalog := gatewaytest.NewCatalog()
+	catalog.Commit("d/a", nil)
+	for fileCount, expected := range map[int64]int{63: http.StatusOK, 64: http.StatusForbidden} {
+		if actual := gatewaytest.StartServer(t, repeatingCatalog{catalog, fileCount, 16 << 40}).Fetch("HEAD", "/epochs/1/zip/d").Status; actual != expected {
+			t.Errorf("fileCount=%d: status = %d, expected %d", fileCount, actual, expected)
+		}
+	}
+}
+
 func TestArchiveCountsAgainstTheMonthlyCap(t *testing.T) {
 	catalog := gatewaytest.NewCatalog()
 	server := gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
