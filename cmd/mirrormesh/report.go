@@ -122,7 +122,8 @@ func printReport(output io.Writer, result report.Usage) {
 	}
 	for _, rows := range [][]report.DataSetUsage{result.DataSets, result.Days} {
 		for _, row := range rows {
-			printLine(output, "%s\t%d\t%s\t%s", cmp.Or(row.Day, "total"), row.DownloadCount, formatBytes(row.ByteCount), escapeText(cmp.Or(row.DataSet, "(no data set)")))
+			printLine(output, "%s\t%s\t%s\t%s", cmp.Or(row.Day, "total"), formatStated(&row.DownloadCount, isIncomplete, formatInteger),
+				formatStated(&row.ByteCount, isIncomplete, formatBytes), escapeText(cmp.Or(row.DataSet, "(no data set)")))
 		}
 	}
 	if isIncomplete {
