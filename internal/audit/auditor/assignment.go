@@ -24,9 +24,10 @@ type progress struct {
 	deferred []deferredSample
 	// remainingSampleCount is the number of further samples that the server must pass.
 	remainingSampleCount int
-	// suspectUntil is the time until which newly claimed shards get the recovery sample count, so
-	// that a server cannot pass its recovery samples on a small claim and then claim the rest again.
-	suspectUntil time.Time
+	// suspectUntil is the time until which newly claimed shards, and newly claimed files up to maxPassedEpoch, get the recovery
+	// sample count, so that a server cannot pass its recovery samples on a small claim and then claim the rest again.
+	suspectUntil   time.Time
+	maxPassedEpoch uint64
 	// baseline is the part of the last passed inventory that the server has claimed ever since.
 	baseline attestation.Inventory
 	// unresolved is decided first in the next audit.

@@ -118,6 +118,7 @@ func (e *auditRun) run(ctx context.Context) {
 		e.err = errMinorityHeader
 	case publicErr == nil:
 		e.outcome, e.baseline, e.publicFailureCount = attestation.OutcomePass, e.inventory, 0
+		e.maxPassedEpoch = max(e.maxPassedEpoch, e.inventory.Epoch)
 	case errors.Is(publicErr, errChangedLater):
 		e.err = publicErr
 	default:

@@ -182,33 +182,68 @@ func TestHolderIsUnknownWithoutItsPages(t *testing.T) {
 	}
 }
 
-// The server claims one file that it lacks, and sends every page but the one that claims it.
+// withholdPageOfDroppedFile makes server 0 claim, in pages, about 85 files of epochs 1 and 2. It lacks one, which an audit draws
+// about one time in 8, and sends every page but the one that claims it. That file is the empty one, so no trial for outsourcing draws it.
+func (m *testMesh) withholdPageOfDroppedFile() (dropped testFile) {
+	m.publishAroundGap()
+	dropped, retained := testFiles()[0], newHalfRanges(1<<16, 0)
+	for offset := 0; offset < len(retained); offset += 8 {
+		retained[offset] |= dropped.object.ID[0] & 0x80 // Selects the half of the IDs that has dropped.
+	}
+	m.retainFiles(0, retained, testFiles()[:170])
+	m.servers[0].holdings.edit(func(h *fakeHoldings) {
+		gap := attestation.EpochRange{First: 1, Last: 2}
+		h.gaps = map[uint32]attestation.EpochRange{0: gap, 1: gap, 2: gap, 3: gap}
+		h.deleteFiles([]testFile{dropped})
+	})
+	attested, pages := attestation.Paginate(m.servers[0].holdings.Inventory(), testShardBits)
+	var leaf signing.Hash
+	_, _ = attestation.ResolveCoverage(&attested, dropped.object.ID, 1, testShardBits, func(hash signing.Hash) (*attestation.Page, error) {
+		leaf = hash
+		return attestation.ParsePage(hash, pages[hash])
+	})
+	service := m.servers[0].service
+	service.config.Network.Handle(methodPage, transport.Options{MaxBytes: attestation.MaxPageRequestBytes}, func(ctx context.Context, from signing.PublicKey, encoded []byte) ([]byte, error) {
+		if request, _ := signing.Decode[attestation.PageRequest](encoded); request.Hash == leaf {
+			return nil, errUnknownPage
+		}
+		return service.Pages.handlePeerRequest(ctx, from, encoded)
+	})
+	return dropped
+}
+
+// denyCredit fails if server 0 is an audited holder of dropped at any time in duration. It uses the view of that server, which has every page.
+func (m *testMesh) denyCredit(duration time.Duration, dropped testFile) {
+	m.checkThroughout(duration, func() error {
+		if m.isHolder(0, 0, dropped) {
+			return errors.New("server 0 is an audited holder of the file that it has dropped")
+		}
+		return nil
+	})
+}
+
 func TestWithheldPageCostsTheCreditOfAllPages(t *testing.T) {
 	runMesh(t, 4, func(m *testMesh) {
-		files, _ := m.publishAroundGap()
-		retained := newHalfRanges(1<<16, 0)
-		stored := m.retainFiles(0, retained, files)
-		attested, pages := attestation.Paginate(m.servers[0].holdings.Inventory(), m.archive.Genesis.Policy.ShardBits)
-		var leaf signing.Hash
-		_, _ = attestation.ResolveCoverage(&attested, stored[0].object.ID, 2, m.archive.Genesis.Policy.ShardBits, func(hash signing.Hash) (*attestation.Page, error) {
-			leaf = hash
-			return attestation.ParsePage(hash, pages[hash])
-		})
-		m.servers[0].holdings.edit(func(h *fakeHoldings) { h.deleteFiles(stored[:1]) })
-		service := m.servers[0].service
-		service.config.Network.Handle(methodPage, transport.Options{MaxBytes: attestation.MaxPageRequestBytes}, func(ctx context.Context, from signing.PublicKey, encoded []byte) ([]byte, error) {
-			if request, _ := signing.Decode[attestation.PageRequest](encoded); request.Hash == leaf {
-				return nil, errUnknownPage
-			}
-			return service.Pages.handlePeerRequest(ctx, from, encoded)
-		})
+		dropped := m.withholdPageOfDroppedFile()
+		time.Sleep(time.Hour)
+		m.denyCredit(10*time.Minute, dropped)
+		m.keepState(time.Second, audit.Verified, 0)
+	})
+}
+
+// The server withdraws its pages, passes the recovery samples on its other files, and attests the same pages again.
+// One auditor's 300 samples miss the file about one time in 30, so the test needs all 7 auditors.
+func TestWithdrawalAndNewClaimRestoreNoCreditForADroppedFile(t *testing.T) {
+	runMesh(t, 8, func(m *testMesh) {
+		dropped := m.withholdPageOfDroppedFile()
 		time.Sleep(30 * time.Minute)
-		m.checkThroughout(5*time.Minute, func() error {
-			if m.isHolder(1, 0, stored[1]) {
-				return errors.New("the server is an audited holder of a file in its pages")
+		retained := m.servers[0].holdings.Inventory().Retained
+		for range 2 {
+			for _, attested := range []attestation.IDRanges{nil, retained} {
+				m.servers[0].holdings.edit(func(h *fakeHoldings) { h.retained = attested })
+				m.denyCredit(2*time.Minute, dropped)
 			}
-			return nil
-		})
+		}
 	})
 }
 

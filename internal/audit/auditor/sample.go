@@ -63,11 +63,16 @@ func (e *auditRun) drawProbes(probes []probe, p population, count int) ([]probe,
 // shards, files added to old shards, and every file that is no longer listed as missing.
 func (e *auditRun) drawNewlyClaimed(probes []probe) ([]probe, error) {
 	s, policy := e.service, &e.service.config.Policy
-	count := policy.SampleCount
+	count, reclaimed := policy.SampleCount, population{}
 	if e.startedAt.Before(e.suspectUntil) && e.remainingSampleCount == 0 {
-		count = policy.RecoverySampleCount
+		earlier := e.inventory
+		earlier.Epoch = min(earlier.Epoch, e.maxPassedEpoch)
+		count, reclaimed = policy.RecoverySampleCount, s.files.selectGrowth(&earlier, &e.baseline)
 	}
 	probes, err := e.drawProbes(probes, s.files.selectCovered(&e.inventory, e.inventory.Shards.Subtract(e.baseline.Shards)), count)
+	if err == nil {
+		probes, err = e.drawProbes(probes, reclaimed, count)
+	}
 	if err == nil {
 		probes, err = e.drawProbes(probes, s.files.selectGrowth(&e.inventory, &e.baseline), policy.SampleCount)
 	}
