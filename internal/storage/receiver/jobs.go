@@ -1,6 +1,7 @@
 package receiver
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -8,9 +9,11 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/relay"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
 
 const (
@@ -19,6 +22,8 @@ const (
 	maxEndedJobCount = 512
 	// jobPollTimeout is how long the question about a running job waits for its end.
 	jobPollTimeout = 500 * time.Millisecond
+	// defaultSlowJobTimeout leaves a job the time to replace several silent sources.
+	defaultSlowJobTimeout = 15 * time.Second
 )
 
 // job is an upload whose bytes come from other holders. It outlasts the publisher's request.
@@ -31,6 +36,28 @@ type job struct {
 	done   chan struct{}
 	result protocol.UploadResult
 	err    error
+}
+
+// requireRepairRate returns a context that ends once the ledger has all objects, while progress has been below the minimum rate of
+// a repair for Config.SlowJobTimeout. No publisher watches such a job, and repair waits for it. The caller calls stop.
+func requireRepairRate(ctx context.Context, config *Config, objects []content.Object, progress *relay.Progress) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	isUncertified := func(object content.Object) bool {
+		_, found, _ := config.Ledger.LookupID(object.ID) // After an error the next interval asks again.
+		return !found
+	}
+	interval := cmp.Or(config.SlowJobTimeout, defaultSlowJobTimeout)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for previousBytes := int64(0); wakeup.Sleep(ctx, interval) == nil; {
+			receivedBytes := progress.ReceivedBytes.Load()
+			isSlow := float64(receivedBytes-previousBytes) < repair.MinBytesPerSecond*interval.Seconds() && progress.DiskTaskCount.Load() == 0
+			if previousBytes = receivedBytes; isSlow && !slices.ContainsFunc(objects, isUncertified) {
+				cancel()
+			}
+		}
+	})
+	return ctx, func() { cancel(); watcher.Wait() }
 }
 
 // jobTable holds the jobs, oldest first. The zero value is usable.

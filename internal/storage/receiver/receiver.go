@@ -45,6 +45,12 @@ const (
 	uploadBufferSize = 64 << 10
 )
 
+// Ledger is the certified state. [*ledger.Ledger] implements it.
+type Ledger interface {
+	Current() *ledger.State
+	LookupID(id content.ID) (ledger.ObjectRecord, bool, error)
+}
+
 // Storage keeps the uploaded objects. [*holdings.Service] implements it.
 type Storage interface {
 	CheckUploadSpace() error
@@ -61,13 +67,15 @@ type Config struct {
 	// Key signs receipts.
 	Key     signing.PrivateKey
 	Policy  membership.Policy
-	Ledger  interface{ Current() *ledger.State }
+	Ledger  Ledger
 	Storage Storage
 	// Inbound caps the rate of uploads.
 	Inbound *inbound.Limiter
 	Fetcher *relay.Fetcher
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// SlowJobTimeout is the time for which a job with certified objects may be slow. Zero selects 15 s.
+	SlowJobTimeout time.Duration
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
 // Receiver serves [protocol.UploadRoute]. It is safe for concurrent use.
@@ -211,6 +219,8 @@ func (r *Receiver) startJob(id string, objectsHash signing.Hash, offer protocol.
 	}
 	return r.jobs.startJob(id, objectsHash, func(ctx context.Context, progress *relay.Progress) (protocol.UploadResult, error) {
 		return r.storeOffer(offer, false, func(upload *holdings.Upload) ([]uint32, error) {
+			ctx, stop := requireRepairRate(ctx, &r.config, offer.Objects, progress)
+			defer stop()
 			return r.config.Fetcher.Fetch(ctx, upload, offer, progress)
 		})
 	})

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
@@ -69,6 +72,30 @@ func TestFaultySourceCostsOnlyTime(t *testing.T) {
 				t.Errorf("the second source sent byteCount=%d, expected 1 to %d", actual, test.maxRepeatedBytes)
 			}
 		})
+	}
+}
+
+// The source is never silent. Until the certificate, only the publisher can tell it from a slow uplink.
+func TestTricklingSourceDelaysAJobOnlyUntilItsObjectsAreCertified(t *testing.T) {
+	t.Parallel()
+	holders, upload := startHolders(t), newUpload(100_000)
+	trickling := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		for offset := 0; offset < len(upload.data) && wakeup.Sleep(request.Context(), 20*time.Millisecond) == nil; offset++ {
+			_, _ = writer.Write(upload.data[offset : offset+1])
+			_ = http.NewResponseController(writer).Flush()
+		}
+	}))
+	t.Cleanup(func() { trickling.CloseClientConnections(); trickling.Close() })
+	holders[0].URL = trickling.URL
+	holders[1].startJob(t, "job", upload, 0)
+	if result := holders[1].waitForJob(t, "job", 50); result.ReceivedBytes == nil {
+		t.Fatalf("result=%+v before the certificate, expected a running job", result)
+	}
+	holders[1].ledger.Publish(map[string][]byte{"file": upload.data})
+	result := holders[1].waitForJob(t, "job", 500)
+	if isUploading := holders[1].offers.IsUploading(upload.objects[0].ID); isUploading || !slices.Equal(result.Missing, []uint32{0}) {
+		t.Errorf("result=%+v isUploading=%t, expected an ended job that leaves its object to repair", result, isUploading)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -30,6 +31,8 @@ type holder struct {
 	*httptest.Server
 	index  uint32
 	source *relay.Source
+	offers *relay.OfferTable
+	ledger *ledgertest.Ledger
 	// fault, if set, passes on or replaces each write of a relay response, given the bytes that all have sent.
 	fault     func(request *http.Request, sentBytes int64, data []byte) []byte
 	sentBytes atomic.Int64
@@ -63,7 +66,7 @@ func startHolders(t testing.TB) (holders []*holder) {
 	for index, key := range archive.ServerKeys {
 		storage, err := holdings.New(holdings.Config{DataDirectory: t.TempDir(), ArchiveID: archive.ID, Server: key.Public(), Policy: policy, Ledger: ledger})
 		requireNoError(t, err)
-		uploads := receiver.New(receiver.Config{ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: ledger, Storage: storage, Fetcher: &relay.Fetcher{
+		uploads := receiver.New(receiver.Config{ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: ledger, Storage: storage, SlowJobTimeout: 200 * time.Millisecond, Fetcher: &relay.Fetcher{
 			ArchiveID: archive.ID, Key: key, HTTPClient: &http.Client{Transport: &http.Transport{}}, GetLink: func() (string, int) { return "", 1 },
 			FindPeer: func(serverIndex uint32) (download.Mirror, bool) {
 				if serverIndex >= holderCount {
@@ -72,7 +75,7 @@ func startHolders(t testing.TB) (holders []*holder) {
 				return download.Mirror{ID: archive.ServerKeys[serverIndex].Public(), URL: holders[serverIndex].URL}, true
 			},
 		}})
-		h := &holder{index: uint32(index)}
+		h := &holder{index: uint32(index), offers: &uploads.Offers, ledger: ledger}
 		h.source = relay.NewSource(relay.SourceConfig{
 			ArchiveID: archive.ID, Server: key.Public(), Offers: &uploads.Offers, Open: storage.OpenUploaded,
 			IsPeer: func(key signing.PublicKey) bool {

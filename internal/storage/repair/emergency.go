@@ -9,8 +9,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
 
-// minRepairBytesPerSecond sets the deadline of a repair, whatever progress its server reports.
-const minRepairBytesPerSecond = 256 << 10
+// MinBytesPerSecond sets the deadline of a repair, whatever progress its server reports.
+const MinBytesPerSecond = 256 << 10
 
 // auditLag marks a shard whose claimed holders were not enough audited ones, as of epoch.
 type auditLag = epochObservation
@@ -254,6 +254,6 @@ func (v *view) isStalled(server *audit.ServerStatus, shard uint32, summary Shard
 		return false
 	}
 	hasStarted := len(server.Repairs) > 0 || v.holdsAll(&server.Claimed, shard)
-	transferTime := time.Duration(min(summary.ByteCount/minRepairBytesPerSecond, 1<<30)) * time.Second
+	transferTime := time.Duration(min(summary.ByteCount/MinBytesPerSecond, 1<<30)) * time.Second
 	return !hasStarted || elapsed > v.getReportDelay()+v.policy.ReceiptGracePeriod+transferTime
 }
