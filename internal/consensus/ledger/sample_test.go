@@ -78,6 +78,22 @@ func TestSamplesOfALargeShardFollowTheWeightsAcrossCommits(t *testing.T) {
 	}
 }
 
+// The importing ledger has sampled the shard before, so it has totals that the import must update or drop.
+func TestSamplesOfALargeShardFollowTheWeightsAcrossAnImport(t *testing.T) {
+	for name, maxIncrementalEntryCount := range map[string]int{"incremental": math.MaxInt32, "rebuild": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source, l := openLargeShards(t, 200), openLargeShards(t, 0)
+			l.SetMaxIncrementalEntryCount(maxIncrementalEntryCount)
+			for epoch := uint64(1); epoch <= 2; epoch++ {
+				requireNoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, fetchFrom(source.Ledger)))
+				checkSampleDistribution(t, l, ledger.SampleFilter{AfterEpoch: epoch - 1, ThroughEpoch: epoch})
+				source.Publish(makeFiles(fmt.Sprint("new", epoch), 200))
+			}
+		})
+	}
+}
+
 // Each record that a sample reads allocates its path.
 func TestSampleReadsFewRecordsOfALargeShard(t *testing.T) {
 	l, random := openLargeShards(t, 2500), rand.New(rand.NewPCG(1, 0))

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -71,7 +72,14 @@ func TestUpgradeMovesNoPrimaryCopy(t *testing.T) {
 }
 
 func TestSecondaryCopiesMoveLittleAndKeepOldOperatorsInTheWindow(t *testing.T) {
-	members := buildReferenceMembers(150)
+	for operatorCount, tolerance := range map[int]float64{37: 0.02, 150: 0.01} {
+		t.Run(fmt.Sprint("operatorCount=", operatorCount), func(t *testing.T) { checkMovesToFormat4(t, buildReferenceMembers(operatorCount), tolerance) })
+	}
+}
+
+func checkMovesToFormat4(t *testing.T, members *membership.Membership, tolerance float64) {
+	// requiredCount follows from the new ranking itself, so only these limits detect a ranking that requires too much.
+	maxMovedCounts := map[string]float64{"format 3": 1.5, "no regions": 3.7}
 	for name, previous := range map[string]*membership.Membership{"format 3": setFormat(members, 3), "no regions": removeRegions(members)} {
 		before, after := New(previous, shardBits), New(members, shardBits)
 		var requiredCount float64
@@ -96,8 +104,11 @@ func TestSecondaryCopiesMoveLittleAndKeepOldOperatorsInTheWindow(t *testing.T) {
 		}
 		movedCount := countMovedCopies(previous, members)
 		t.Logf("%s: movedCount=%.2f requiredCount=%.2f per shard", name, movedCount, requiredCount)
-		if movedCount > 1.01*requiredCount {
-			t.Errorf("%s: movedCount=%.2f exceeds requiredCount=%.2f by more than 1%%", name, movedCount, requiredCount)
+		if movedCount > (1+tolerance)*requiredCount {
+			t.Errorf("%s: movedCount=%.2f exceeds requiredCount=%.2f by more than tolerance=%v", name, movedCount, requiredCount, tolerance)
+		}
+		if movedCount > maxMovedCounts[name] {
+			t.Errorf("%s: movedCount=%.2f, expected at most %.2f", name, movedCount, maxMovedCounts[name])
 		}
 	}
 }
