@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 const largeSize = 20 << 20
@@ -75,9 +77,8 @@ func TestFaultySourceCostsOnlyTime(t *testing.T) {
 	}
 }
 
-// The source is never silent. Until the certificate, only the publisher can tell it from a slow uplink.
-func TestTricklingSourceDelaysAJobOnlyUntilItsObjectsAreCertified(t *testing.T) {
-	t.Parallel()
+// startTrickledJob returns a holder whose job has run for a second, with a source that is never silent.
+func startTrickledJob(t *testing.T) (*holder, testUpload) {
 	holders, upload := startHolders(t), newUpload(100_000)
 	trickling := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
@@ -92,9 +93,26 @@ func TestTricklingSourceDelaysAJobOnlyUntilItsObjectsAreCertified(t *testing.T) 
 	if result := holders[1].waitForJob(t, "job", 50); result.ReceivedBytes == nil {
 		t.Fatalf("result=%+v before the certificate, expected a running job", result)
 	}
-	holders[1].ledger.Publish(map[string][]byte{"file": upload.data})
-	result := holders[1].waitForJob(t, "job", 500)
-	if isUploading := holders[1].offers.IsUploading(upload.objects[0].ID); isUploading || !slices.Equal(result.Missing, []uint32{0}) {
+	return holders[1], upload
+}
+
+func TestKnownIssueTrickledJobOutlastsItsExpiredOffer(t *testing.T) {
+	t.Parallel()
+	receiving, upload := startTrickledJob(t)
+	for epoch := range receiving.newOffer(upload).LastValidEpoch {
+		receiving.ledger.Publish(map[string][]byte{strconv.FormatUint(epoch, 10): nil})
+	}
+	result := receiving.waitForJob(t, "job", 150)
+	knownissue.ExpectFailure(t, result.ReceivedBytes == nil, "the job still runs after lastValidEpoch of its offer")
+}
+
+// Until the certificate, only the publisher can tell such a source from a slow uplink.
+func TestTricklingSourceDelaysAJobOnlyUntilItsObjectsAreCertified(t *testing.T) {
+	t.Parallel()
+	receiving, upload := startTrickledJob(t)
+	receiving.ledger.Publish(map[string][]byte{"file": upload.data})
+	result := receiving.waitForJob(t, "job", 500)
+	if isUploading := receiving.offers.IsUploading(upload.objects[0].ID); isUploading || !slices.Equal(result.Missing, []uint32{0}) {
 		t.Errorf("result=%+v isUploading=%t, expected an ended job that leaves its object to repair", result, isUploading)
 	}
 }
