@@ -38,7 +38,7 @@ func (b *budget) recordJob(byteCount int64) {
 // that cannot pay for every late job pays for the latest. A link that may be slow, or is congested, gives none.
 func computeCredit(now time.Time, job *Job) int64 {
 	own := &job.scheduler.link
-	if !own.isMeasured || own.delay.isCongested() {
+	if !own.isMeasured || isCongested(own) {
 		return 0
 	}
 	return int64(min(own.capacity*creditLinkTime.Seconds(), maxBudgetBytes) * (1 - computeFreshness(now.Sub(job.admittedAt), fullCreditAge)))

@@ -73,7 +73,7 @@ type Probe struct {
 // recently. Finding it down, or connecting to it, then costs no later job a long round trip.
 func appendFallbackProbe(probes []Probe, now time.Time, job *Job) []Probe {
 	s := job.scheduler
-	if job.isLookup() || job.task.batch != nil || s.statistics.AnswerCount < minFallbackAnswerCount || s.link.delay.isCongested() {
+	if job.isLookup() || job.task.batch != nil || s.statistics.AnswerCount < minFallbackAnswerCount || isCongested(&s.link) {
 		return probes
 	}
 	var fallback *server

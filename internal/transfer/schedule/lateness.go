@@ -146,6 +146,9 @@ func (a *Attempt) measureRate(now time.Time) {
 	if a.job.isLookup() || a.isFetching || elapsed <= 0 || (a.receivedBytes < minRateSampleBytes && !isStalled) {
 		return
 	}
+	if a.job.task.batch == nil {
+		a.job.scheduler.link.loss.recordBody(now, a.server, elapsed-max(a.transferTime, a.slowStartTime)-waitFactor*a.load.Wait)
+	}
 	isLowerBound := a.isLimitedByLink(now) || elapsed < a.server.predictSlowStart(a.receivedBytes, a.windowBytes/windowErrorFactor)
 	a.server.recordRate(now, float64(max(byteCount, requestBytes))/elapsed.Seconds(), isLowerBound)
 }

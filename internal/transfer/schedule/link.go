@@ -45,6 +45,7 @@ type link struct {
 	streamCount int
 	counters    linkCounters
 	delay       sharedDelay
+	loss        sharedLoss
 
 	// recentBytes is the exponentially decayed sum of the last second, as of updatedAt.
 	recentBytes float64
@@ -67,6 +68,9 @@ type linkSample struct {
 	hasSecondServer bool
 	hasIdleTime     bool
 }
+
+// isCongested reports whether the reader's link or machine, and no server, limits the responses.
+func isCongested(l *link) bool { return l.delay.isCongested() || l.loss.isCongested() }
 
 func (l *link) advance(now time.Time) {
 	if gap := now.Sub(l.updatedAt); l.streamCount > 0 && gap <= maxBusyGap {
@@ -114,13 +118,16 @@ func (l *link) recordBytes(now time.Time, source *server, byteCount int64, serve
 // isBottleneck reports whether the link, and not the server, limits a response that has received
 // byteCount in the elapsed time since start: the link was busy, and the response had a fair share.
 func (l *link) isBottleneck(start linkCounters, elapsed time.Duration, byteCount int64) bool {
-	isBusy := l.delay.isCongested() || float64(l.counters.receivedBytes-start.receivedBytes) >= l.capacity/2*elapsed.Seconds()
+	isBusy := isCongested(l) || float64(l.counters.receivedBytes-start.receivedBytes) >= l.capacity/2*elapsed.Seconds()
 	return isBusy && float64(4*byteCount+queuedBytesPerStream) >= l.counters.fairBytes-start.fairBytes
 }
 
 // predictQueueDelay returns how long a new response may wait behind the running ones. Until the
 // link is measured, it may be as slow as the bytes so far suggest.
 func (l *link) predictQueueDelay() time.Duration {
+	if l.loss.isCongested() {
+		return max(2*l.delay.value, lossRecoveryTime)
+	}
 	rate := l.capacity
 	if !l.isMeasured && l.recentRate > 0 {
 		rate = min(rate, l.recentRate)
@@ -131,7 +138,9 @@ func (l *link) predictQueueDelay() time.Duration {
 // computeWindow returns the limit of the shares of all jobs.
 func (l *link) computeWindow() int64 {
 	burstBytes := max(min(l.capacity*maxBurstTime.Seconds(), maxBurstBytes), minWindowBytes)
-	if l.delay.isCongested() {
+	if l.loss.isCongested() {
+		burstBytes = minCongestedWindowBytes
+	} else if l.delay.isCongested() {
 		burstBytes = min(burstBytes, max(burstBytes*minCongestedDelay.Seconds()/l.delay.value.Seconds(), minCongestedWindowBytes))
 	}
 	return int64(min(max(l.recentBytes*windowShare, burstBytes), maxWindowBytes))

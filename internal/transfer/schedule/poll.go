@@ -41,6 +41,7 @@ func (j *Job) Poll(now time.Time) Step {
 		return Step{State: Exhausted}
 	}
 	j.scheduler.link.delay.expire(now)
+	j.scheduler.link.loss.expire(now)
 	if j.isQueued() {
 		return j.pollQueued(now)
 	}

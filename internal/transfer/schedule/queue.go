@@ -32,6 +32,7 @@ type queue struct {
 
 func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
 	s.link.delay.expire(now)
+	s.link.loss.expire(now)
 	if job.task.batch != nil { // It takes no share of the window, so no other job waits for it.
 		job.queueIndex, job.admittedAt, job.progressAt = -1, now, now
 		return

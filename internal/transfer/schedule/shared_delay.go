@@ -8,7 +8,7 @@ import (
 const (
 	// sharedDelayServerCount servers must all be late to show a delay at the reader.
 	sharedDelayServerCount = 3
-	// From minCongestedDelay the reader is congested: its link or its machine, and no server, limits the responses.
+	// From minCongestedDelay the reader counts as congested.
 	minCongestedDelay = 40 * time.Millisecond
 	// Without a further header, a delay stands for twice its length and minSharedDelayLifetime.
 	minSharedDelayLifetime = 250 * time.Millisecond

@@ -64,3 +64,25 @@ func TestLastingDelayBecomesTheRoundTrip(t *testing.T) {
 		t.Errorf("delay=%v after 200 s on a longer path, expected 0", f.link.delay.value)
 	}
 }
+
+func TestLateBodiesOfSeveralServersCongestTheReader(t *testing.T) {
+	for serverCount, expected := range map[int]bool{1: false, 4: true} {
+		f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", serverCount)
+		readPieces := func(bodyTime time.Duration) {
+			for index := range lateShareDivisor {
+				_, step := f.startJob(newPieceTask(PieceSize), mirrors[index%serverCount:][:1])
+				f.advance(testRoundTrip)
+				step.Start[0].RecordHeader(f.now, Header{})
+				f.advance(bodyTime)
+				f.deliver(step.Start[0])
+			}
+		}
+		readPieces(testSharedDelay)
+		if actual := f.link.computeWindow() < minWindowBytes; actual != expected {
+			t.Errorf("serverCount=%d: window=%d, expected isReduced=%t", serverCount, f.link.computeWindow(), expected)
+		}
+		if readPieces(10 * time.Millisecond); isCongested(&f.link) {
+			t.Errorf("serverCount=%d: lateShare=%.2f after timely bodies, expected no congestion", serverCount, f.link.loss.lateShare)
+		}
+	}
+}
