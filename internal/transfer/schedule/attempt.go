@@ -322,13 +322,6 @@ func (a *Attempt) abandon(now time.Time) {
 		roundTrip := a.server.predictRoundTrip()
 		lostBytes = a.pendingBytes * int64(roundTrip) / int64(roundTrip+now.Sub(a.respondedAt)+a.load.Wait)
 	}
-	if discountsUnsentHedges && !a.hasResponse() {
-		roundTrip := a.server.predictRoundTrip()
-		lostBytes = lostBytes * int64(roundTrip) / int64(max(roundTrip, now.Sub(a.sentAt)))
-		if a.needsConnection {
-			lostBytes = 0
-		}
-	}
 	a.end(now, min(lostBytes, maxBytesInTransit))
 }
 

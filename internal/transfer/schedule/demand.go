@@ -56,7 +56,7 @@ type Demand struct {
 // pieceDemand holds two exponentially decayed counts of the region's reads.
 type pieceDemand struct {
 	readCount, recentCount float64
-	createdAt, updatedAt   time.Time
+	updatedAt              time.Time
 }
 
 // RecordRead counts read, and returns [Header.CopyCount]. linkMbit is the server's link, or 0.
@@ -86,9 +86,6 @@ func (d *Demand) computeCopyCount(now time.Time, read PieceRead, linkMbit int, m
 	piece := d.countRead(now, read)
 	linkRate := float64(cmp.Or(linkMbit, assumedLinkMbit)) * bytesPerMegabit
 	share := piece.recentCount / readRateLifetime.Seconds() * float64(read.ByteCount+requestBytes) / (linkRate * copyLinkShare)
-	if correctsYoungRates {
-		share /= 1 - math.Exp(-max(now.Sub(piece.createdAt).Seconds(), 0.25)/readRateLifetime.Seconds())
-	}
 	// Without regions a cache is no nearer than the holders, so only their load is a reason for one.
 	if piece.readCount < minReadCount || (read.Region == "" && share < 1) {
 		return 0
@@ -105,7 +102,7 @@ func (d *Demand) countRead(now time.Time, read PieceRead) pieceDemand {
 	}
 	piece, ok := d.pieces.Get(key)
 	if !ok {
-		piece = &pieceDemand{createdAt: now, updatedAt: now}
+		piece = &pieceDemand{updatedAt: now}
 		d.pieces.Add(key, piece)
 	}
 	age := now.Sub(piece.updatedAt).Seconds()

@@ -111,13 +111,7 @@ func (a *Attempt) computeTransferDeadline(now time.Time) time.Time {
 	}
 	// Smaller responses that arrive later prolong the announced wait.
 	wait := min(a.load.Wait, cmp.Or(a.MaxWait, MaxNewReadWait)) * 3 / 2
-	if hedgesLongWaits {
-		wait = min(wait, 50*time.Millisecond)
-	}
 	deadline := a.respondedAt.Add(max(a.transferTime, a.server.predictSlowStart(a.receivedBytes, a.job.scheduler.initialWindowBytes)) + wait + timeout)
-	if hedgesPauses && !a.isFetching && !a.job.isLookup() {
-		deadline = minTime(deadline, maxTime(a.progressAt, a.respondedAt.Add(wait)).Add(timeout))
-	}
 	if !now.Before(deadline) && a.isLimitedByLink(now) {
 		return maxTime(deadline, a.progressAt.Add(timeout))
 	}
@@ -136,9 +130,6 @@ func (a *Attempt) measureOwnRate(now time.Time) float64 {
 // predictRemainingTime returns how long a response still needs. A pause is assumed to last as long again.
 func (a *Attempt) predictRemainingTime(now time.Time) time.Duration {
 	elapsed := now.Sub(a.respondedAt)
-	if hedgesPauses && a.receivedBytes >= minStreamBytes && !a.isFetching {
-		return max(computeTransferTime(a.pendingBytes, a.measureOwnRate(now)), missingBodyFactor*now.Sub(a.progressAt))
-	}
 	if !a.job.isLookup() && !a.isFetching && a.receivedBytes < minStreamBytes {
 		return max(elapsed, a.load.Wait-elapsed, missingBodyFactor*(elapsed-a.load.Wait))
 	}
