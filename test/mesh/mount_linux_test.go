@@ -234,3 +234,19 @@ func TestMountUnderLoadReturnsNoWrongByteDuringFaults(t *testing.T) {
 		t.Errorf("%d of %d reads gave EIO, expected none", failureCount.Load(), readCount.Load())
 	}
 }
+
+func TestCachedFileNeedsNoRequestToTheMount(t *testing.T) {
+	mesh := startMeshForMount(t, 1)
+	file, mountPoint := mesh.publish("surveys", 1, dataset.FixedSize(100))[0], t.TempDir()
+	process := mesh.startMount("", mountPoint).Process
+	readFile := func() error {
+		data, err := os.ReadFile(filepath.Join(mountPoint, file.Path))
+		return errors.Join(err, checkContent(file, data))
+	}
+	mesh.require(errors.Join(readFile(), process.Signal(syscall.SIGSTOP)))
+	mesh.require(unix.Waitid(unix.P_PID, process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+	resumption := time.AfterFunc(10*time.Second, func() { _ = process.Signal(syscall.SIGCONT) })
+	if mesh.require(readFile()); !resumption.Stop() {
+		t.Error("the second read waited for the paused process, expected no request")
+	}
+}

@@ -28,7 +28,7 @@ const (
 	blockBytes, maxNameBytes = 4096, 255
 )
 
-// fileSystem answers the kernel's requests. The embedded default answers ENOSYS, after which the kernel handles flush,
+// fileSystem answers the kernel's requests. The embedded default answers ENOSYS, after which the kernel handles
 // locks and lseek by itself. It refuses every write, since the mount is read-only.
 type fileSystem struct {
 	fuse.RawFileSystem
@@ -156,6 +156,9 @@ func (f *fileSystem) Open(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) 
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	return fuse.OK
 }
+
+// Flush tells the kernel to send no further one. The default answers OK, so every close would wait for this process.
+func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
 // Read returns all of the range or an error. The kernel would take a short result for the end of the file.
 func (f *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
