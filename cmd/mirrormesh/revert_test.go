@@ -11,8 +11,10 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // acceptChanges makes the servers sign a receipt for every upload and judge each change. They run beforeJudging and afterCertifying once.
@@ -68,4 +70,28 @@ func TestRevertAgreesWithAConcurrentRetirement(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownIssueNearerTagChangesTheVersionOfAPath(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.acceptChanges(func() {}, func() {})
+	f.Publish(map[string][]byte{"survey/2026/a": []byte("first")})
+	f.run(exitSuccess, "tag", "survey", "v1", "--key", "publisher.key")
+	f.Publish(map[string][]byte{"survey/2026/a": []byte("second")})
+	f.checkOutput("first", "get", "survey/2026/a", "--tag", "v1", "-o", "-")
+	runCommandLine(t.Context(), []string{"tag", "survey/2026", "v1", "--key", "publisher.key"}, io.Discard, io.Discard) // A refusal would be correct too.
+	actual := f.run(exitSuccess, "get", "survey/2026/a", "--tag", "v1", "-o", "-")
+	knownissue.ExpectFailure(t, actual == "first", "the same path and tag now give text=%q", actual)
+}
+
+func TestKnownIssueRevertRefusesAPathThatHasChangedItsKind(t *testing.T) {
+	f := newOwnerFixture(t)
+	epoch := f.Publish(map[string][]byte{"survey/results": {1}})
+	f.Source.Apply(changesettest.Delete(f.Source.Tree(), "survey/results"))
+	f.Publish(map[string][]byte{"survey/results/part": {2}})
+	flags := []string{"--epoch", fmt.Sprint(epoch), "--key", "publisher.key", "--dry-run"}
+	f.checkContains(f.run(exitSuccess, append([]string{"revert", "survey"}, flags...)...), "1 added", "1 deleted")
+	var output bytes.Buffer
+	exitCode := runCommandLine(t.Context(), append([]string{"revert", "survey/results"}, flags...), &output, &output)
+	knownissue.ExpectFailure(t, exitCode == exitSuccess, "exitCode=%d output=%q", exitCode, &output)
 }
