@@ -29,14 +29,15 @@ Nine readers compared every answer with the source: random ranges, listings and 
 |---|---|---|---|---|
 | Random overwrites of the cache's header, index and blocks; moved blocks; truncation; deletion; other sizes; paused and killed writers | 137,143 | 0 | 0 | 3.1 s, the pause |
 | A disk of 20 MiB that fills and empties | 39,106 | 0 | 0 | 0.4 s |
-| A site cache that is killed and paused, and then flips a bit, halves, replays or zeroes its answers, answers 404 and 410, or hangs | 30,482 | 0 | 0 | 3.6 s |
-| Up to all 7 mirrors killed, paused or cut off, or 2 cheating, while epochs advance | 88,082 | 0 | 182 "unavailable", none in a mount | 2.9 s |
+| A site cache that is killed and paused, and then flips a bit, halves, replays or zeroes its answers, answers 404 and 410, or hangs | 30,492 | 0 | 0 | 3.6 s |
+| Up to all 7 mirrors killed, paused or cut off, or 2 cheating, while epochs advance | About 88,000 | 0 | About 180 "unavailable", none in a mount | 2.9 s |
 
-- **Retirement.** Python, the gateway and a site cache's client refused a cached file as soon as `retire` returned. After 11 s so did the mount: open, empty, replaced and republished files gave EIO, and shared and private mappings SIGBUS. Another path with the same bytes stayed readable.
+- **Retirement.** Python, the gateway and a site cache's client refused a cached file as soon as `retire` returned. After 11 s so did the mount: open, empty, replaced and republished files gave EIO, and shared and private mappings SIGBUS. Another path with the same bytes stayed readable. An idle gateway had erased a retired file from the cache after 305 s.
 - **Silent mirrors** 10 s after a new epoch: 50 reads from the content cache took 2.1 s in all. An uncached file gave EIO after 16 s with `--outage-timeout 5s`, since the kernel repeats a read. A first run failed only because its cache was too small.
 - **A million empty files:** `find` took 12 s and 530 MB. A directory of 200,000 took 2.7 s.
 - **`?tag=`** gave the right epoch at the stable address and at a mirror. One that was cut off answered 503 for a tag that it lacked, and for one of a directory above the path.
 - `publish --tag` and `retire` work with a site cache.
+- After the fix, none of 32 paused reverts left the retired bytes readable.
 
 ## Open
 
