@@ -17,7 +17,7 @@ Each run did the 60 servers for 30 s, and then the HTTPS case. No answer was wro
 | 7313 old | 3,314; failed | 1,631; 22,302 | 16,885; failed | 2,147 | 6,049 | 1.764 | 54 of 60 failed | 5 | 318 |
 | 7313 new | 122; 4,269 | 233; 8,262 | 341; 21,388 | 2 | 1 | 1.203 | 5,407; 14,532 | 11, 0.2 MB | 106 |
 
-Both commits were far slower than in the earlier runs below, so the likely cause is a host that was short of CPU. That is inferred: the seeds and the duration differ too.
+Both commits were far slower than in the earlier runs below, so the likely cause is a host that was short of CPU. That was only the trigger: [the emulation then dropped packets, and servers lowered their own rates](unstable-p99.md).
 The new commit was faster for each seed, but twice it also waited less for the host. These runs show no regression, and they do not measure a gain.
 
 | HTTPS, 28 servers | Warm | One-shot | Plain | Bytes sent | Saves | Repairs |

@@ -23,7 +23,7 @@ The trace also showed a bug. A first answer that waited 140 ms for a certificate
 ## Options
 
 The simulator first got a TCP window for each connection, and eight readers on each link. It then shows the same causes. Each figure is the mean warm p99 of 6 seeds on 60 servers.
-Seeds differ from 250 to 530, and equal variants by about 2%. The base differs between rows, since the options accumulated. Commit 02b53270, on the branch `read-tail-experiments`, has all of them.
+Seeds differ from 250 to 530, and equal variants by about 2%. The base differs between rows, since the options accumulated. The code of the rejected ones was on a branch that was not kept, and is lost.
 
 | Option, alone | Before | After | Kept |
 |---|---|---|---|
@@ -81,7 +81,7 @@ Marking such a response as a fetch, so that it does not lower the server's rate,
 - **HTTPS at an MTU of 1,500,** 28 servers at half the rate, one seed, on a loaded machine: 36; 317 now, 34 to 36; 302 to 374 before, and 116; 1,015 for the peer.
 - **Four further runs of that case collapsed,** three of the new commit and one of the old, at load averages above 120. Round trips to single namespaces grew to 3.5 s, where a link's buffer holds at most 84 ms.
   That fits the queue of 16,384 packets before the emulator, whose one reader for each namespace lacked CPU. It is inferred. Servers then refuse reads, since to them the link is full. That is how the run with 37% failures looked.
-  Three of four against one of four is too few runs to say whether the larger window makes it likelier.
+  Three of four against one of four is too few runs to say whether the larger window makes it likelier. [A later entry](unstable-p99.md) found the two causes.
 
 ## Not changed
 

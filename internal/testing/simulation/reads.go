@@ -24,7 +24,7 @@ const (
 )
 
 // readWorld runs the readers' scheduler, the servers' pacing and demand estimate, and placement, over
-// links with finite rates. It models no packet loss or CPU.
+// links with finite rates. It models no CPU, and losses only through [machineStalls].
 type readWorld struct {
 	eventQueue
 	// readerRandom is apart from random, so that a change to the scheduler leaves the load and the faults as they are.
