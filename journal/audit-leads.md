@@ -9,6 +9,6 @@ Testers, who are models, listed these from reading. The fixes were shown in the 
 | A double vote does not bar the operator of an excluded key | By reading, fixed in format 3 (`Editor.Exclude`) |
 | A removed key spends its operator's `invalidReportCount` | By reading, fixed by `findAccount` |
 | `POST /v1/challenge` ignores `trusted_proxies` | By reading, false: the gateway replaces `RemoteAddr` before its fallback |
-| An auditor with a full disk keeps its old manifest, and fails healthy servers 90 s after a retirement | [Reproduced and fixed](full-disk-auditor-fails-servers.md) |
+| An auditor with a full disk keeps its old manifest, and fails healthy servers 90 s after a retirement | [Reproduced and fixed](bugs/full-disk-auditor-fails-servers.md) |
 | No evidence arrived over a link of 2,000 bytes/s | Below the documented 1 Mbit/s, which [was measured](exclusion-at-low-bandwidth.md). Not run again |
-| A server contacts any address that a member attests | [Reproduced, and fixed for HTTP](server-requests-any-attested-url.md) |
+| A server contacts any address that a member attests | [Reproduced, and fixed for HTTP](bugs/server-requests-any-attested-url.md) |

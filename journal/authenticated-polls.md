@@ -1,8 +1,8 @@
 # Who counts in a client's poll
 
-Testers, who are models, showed four ways in which one mirror decided a poll: a [stray field](stray-location-wins-poll.md),
-[aliases in its holder map](holder-map-fills-poll.md), [false operator indexes](one-operator-poses-as-three.md), and a
-[checkpoint with one voter](one-voter-polls-one-mirror.md). The poll counted and ranked by values that the answering server chose.
+Testers, who are models, showed four ways in which one mirror decided a poll: a [stray field](bugs/stray-location-wins-poll.md),
+[aliases in its holder map](bugs/holder-map-fills-poll.md), [false operator indexes](bugs/one-operator-poses-as-three.md), and a
+[checkpoint with one voter](bugs/one-voter-polls-one-mirror.md). The poll counted and ranked by values that the answering server chose.
 
 | Option | Result |
 |---|---|
@@ -18,7 +18,7 @@ The highest verified epoch wins. A location used to outrank a newer epoch, becau
 live location beat a confirmed retirement. Such a location is now looked up again in the newest epoch.
 
 **Cost.** One signature and one verification for each answer. A client whose cached membership lacks a signer fetches the membership from it, which
-for a new client of a grown archive is one more round trip. Until servers are upgraded, each poll goes to up to 32 seeds, [waits 0.25 s or more](released-servers-slow-every-miss.md) for a silent
+for a new client of a grown archive is one more round trip. Until servers are upgraded, each poll goes to up to 32 seeds, [waits 0.25 s or more](bugs/released-servers-slow-every-miss.md) for a silent
 one, and gets no routing hints. [confirmation.md](confirmation.md) has measured times.
 
 **Left.** If no honest server answers within 3 s of a liar, the liar decides. One server still answers the lookup of a live file.

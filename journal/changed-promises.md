@@ -10,7 +10,7 @@ The IDs are those of the round's list of promises. "Ordered" means that one of t
 | C13: receipts of min(4, floor(2m/3)+1) operators | Fewer, but at least two, while non-voting operators are offline | Yes | It contradicts C2: with 2 voters online and a non-voter offline, C2 requires the save and C13 forbids it. C2 was ordered. Kept |
 | C50: a copy is retracted only when 7 better-ranked operators hold it | A full server displaces one at 4, for a file below 4 holders | Yes, on full servers | It contradicts B8, which is in the brief. Ordered. Kept |
 | O12: adoption makes no second copy | Links are copied until 4 real copies exist, not 1 | Yes, in disk space, within the quota | It contradicts G3: one upstream deletion lost every file. Ordered. Kept |
-| O14: links are replaced when no server has a real copy | Not if that would make the adopter full. Other servers then copy the shard | Only if no server has the space | It contradicts C2: [full adopters stopped saving](adopters-fill-quota-and-stop-saves.md). Not ordered. Kept |
+| O14: links are replaced when no server has a real copy | Not if that would make the adopter full. Other servers then copy the shard | Only if no server has the space | It contradicts C2: [full adopters stopped saving](bugs/adopters-fill-quota-and-stop-saves.md). Not ordered. Kept |
 | C59: slow readers refuse nobody; 32 MiB of response buffers | 96 MiB: 64 MiB, and 32 MiB on their way to temporary files. 503 once those are at their bound too | Yes | [Narrowed](#slow-readers) |
 | S5: governance needs two other operators | Operators without an active server do not raise that number | Yes, where fewer than two others have a server | [Kept](#governance), although not ordered |
 | C39: a wrong clock breaks nothing; the median over prefixes | The median of three or more voters, and otherwise over prefixes | No. The manual's new limits held at 420af68 too | Ordered, since non-voters could stop all epochs. Kept |
@@ -26,7 +26,7 @@ Readers above 21 kB/s keep their memory, so the 49th client of a large listing g
 **Fixed for listings.** Without memory, a listing is read and sent in batches of 8 KiB, and an S3 page has at most 48 keys. Such a listing is always rendered twice, and its speed was not measured.
 `TestListingsAreCompleteWhileOthersHoldAllResponseMemory` failed without the fix. `TestStalledReadersOfBufferedResponsesYieldToOthers` expected 503 for listings, and now expects a complete one without a charge.
 
-**Fixed for `/v1` answers and dashboard pages** while there is disk space: they are [sent from temporary files](steady-readers-refuse-large-answer.md).
+**Fixed for `/v1` answers and dashboard pages** while there is disk space: they are [sent from temporary files](bugs/steady-readers-refuse-large-answer.md).
 
 **Open:** a server without spare space still refuses them, and response memory is bounded at 96 MiB where 32 MiB was promised. Halving both budgets would double those refusals.
 
@@ -34,7 +34,7 @@ Readers above 21 kB/s keep their memory, so the 49th client of a large listing g
 
 With three operators of which one has no server, the admins and one operator can replace the other's key. The promise also required the third.
 Voters could refuse that, but they cannot tell an operator that withholds its signature from one that has left with `server remove`, as the manual of 420af68 told it to.
-After that documented step, the promised rule [blocks governance for good](departed-operators-block-governance.md), including the runbook's remedy for a stolen key (O9). That bug is the worse one.
+After that documented step, the promised rule [blocks governance for good](bugs/departed-operators-block-governance.md), including the runbook's remedy for a stolen key (O9). That bug is the worse one.
 
 ## The fifth copy
 

@@ -3,7 +3,7 @@
 Written by a model.
 
 **Problem.** A signed publication stays valid for 1,000 epochs, and a later command has no prior for a path that it leaves as it is, so
-[an abandoned change could undo it](abandoned-change-undoes-publish.md). Four mechanisms had grown around that: a local log of pending changes, cancellations, intents that voters
+[an abandoned change could undo it](bugs/abandoned-change-undoes-publish.md). Four mechanisms had grown around that: a local log of pending changes, cancellations, intents that voters
 stored, and reservations. They rested on unsigned listings and on timers of 2, 3, 8 and 10 s, and four expected failures remained, two of them wrong answers.
 
 **Decision.** Each command certifies a publication of its own, and its precondition stays in the certified state as a [fence](../docs/design/uploads.md#fences).

@@ -4,14 +4,14 @@ Six bugs had no fix in a voter's refusal to sign, because the released rules *re
 
 | Bug | What the rules lacked |
 |---|---|
-| [stolen-key-blocks-rotation](stolen-key-blocks-rotation.md) | A revision that the operator's key cannot advance |
-| [replaced-operator-key-accepted-again](replaced-operator-key-accepted-again.md) | A record of former keys |
-| [lesser-evidence-avoids-vote-bar](lesser-evidence-avoids-vote-bar.md) | An effect for a double vote of an excluded server |
-| [rotate-key-loses-quorum](rotate-key-loses-quorum.md) | A vote that moves without a second epoch |
-| [no-vote-operator-blocks-publishing](no-vote-operator-blocks-publishing.md) | A quorum of receipts without the non-voting operators |
-| [departed-operators-block-governance](departed-operators-block-governance.md) | Governance without operators that have no server |
+| [stolen-key-blocks-rotation](bugs/stolen-key-blocks-rotation.md) | A revision that the operator's key cannot advance |
+| [replaced-operator-key-accepted-again](bugs/replaced-operator-key-accepted-again.md) | A record of former keys |
+| [lesser-evidence-avoids-vote-bar](bugs/lesser-evidence-avoids-vote-bar.md) | An effect for a double vote of an excluded server |
+| [rotate-key-loses-quorum](bugs/rotate-key-loses-quorum.md) | A vote that moves without a second epoch |
+| [no-vote-operator-blocks-publishing](bugs/no-vote-operator-blocks-publishing.md) | A quorum of receipts without the non-voting operators |
+| [departed-operators-block-governance](bugs/departed-operators-block-governance.md) | Governance without operators that have no server |
 
-A seventh, [removed-key-bars-vote](removed-key-bars-vote.md), became a rule of format 3 after its refusal proved too costly.
+A seventh, [removed-key-bars-vote](bugs/removed-key-bars-vote.md), became a rule of format 3 after its refusal proved too costly.
 
 New archives have format 3, and `admin upgrade` moves an older one. The encodings of formats 1 and 2 are unchanged: their golden files are.
 

@@ -15,9 +15,9 @@ At c4ecd4c:
 
 | Run | Count | Rule | Cause |
 |---|---|---|---|
-| 1 | 1 | A publish that exits 1 has not saved the file | [A mixed directory](concurrent-publishers-mix-a-directory.md) |
-| 2 | 1 | Replacements and deletions share one epoch | [A reported plan](publish-reports-anothers-change.md) |
-| 3 | 1 | `publish` is available under tolerated faults | [A purge during the upload](purge-during-upload-fails-allow-purged.md) |
+| 1 | 1 | A publish that exits 1 has not saved the file | [A mixed directory](bugs/concurrent-publishers-mix-a-directory.md) |
+| 2 | 1 | Replacements and deletions share one epoch | [A reported plan](bugs/publish-reports-anothers-change.md) |
+| 3 | 1 | `publish` is available under tolerated faults | [A purge during the upload](bugs/purge-during-upload-fails-allow-purged.md) |
 | 4 | 4 | A publish that exits 1 has not saved the file | A mixed directory |
 | 5 | 0 | | |
 
@@ -31,11 +31,11 @@ One case of run 4 looked like a refused change that took effect 50 epochs later.
 
 At c4ecd4c, 12 of 6,090 `publish` commands saved a mixed epoch. With the first of these builds, 0 of 4,470 did.
 
-The two cases of run 1 were [a cut-off server's 304](isolated-server-validates-later-date.md).
+The two cases of run 1 were [a cut-off server's 304](bugs/isolated-server-validates-later-date.md).
 
 The seven of run 3 are one write and six reads just after epochs 83 and 84, whose headers are dated 0.36 s and 0.60 s after clients had seen them.
 The checker assumes that no header is more than 0.25 s ahead, while voters accept 2 minutes. A copy of the checker with 1.5 s finds no violation in that record, and the file is in the final manifest.
-Three servers had just restarted. [A delay in one direction](one-way-delay-shifts-header-time.md) shifts the voter time of such a server, which is now fixed.
+Three servers had just restarted. [A delay in one direction](bugs/one-way-delay-shifts-header-time.md) shifts the voter time of such a server, which is now fixed.
 
 The consensus fixer, a model, then ran them two at a time. Other tests raised the load average from 2 to about 1,000 during the second row, and it fell to about 100 for the last two runs.
 
@@ -43,7 +43,7 @@ The consensus fixer, a model, then ran them two at a time. Other tests raised th
 |---|---|---|---|---|---|
 | 0d586db | 0 | Not run | Not run | 0 | Not run |
 | With the fix of the clock samples | 0 | 0 | 0 | 0 | 42 |
-| With that of [the emptied voter](emptied-voter-confirms-old-epoch.md) too | 6 | 10 | 0 | Not run | 3 |
+| With that of [the emptied voter](bugs/emptied-voter-confirms-old-epoch.md) too | 6 | 10 | 0 | Not run | 3 |
 | The same, at the lower load | Not run | Not run | Not run | 0 | 0 |
 
 The 61 cases at the higher load are all of availability under tolerated faults: 503 or exit code 5, and no wrong answer. The 42 coincide with an epoch that was certified only in round 10, and nearly a minute passed

@@ -40,7 +40,7 @@ The tester repeated each on real processes after its fix, and wrote only the las
 - **An open request hides its offset.** A holder offers a part only once the request that writes it has ended. Repeated at once after SIGKILL, `publish` sent all of 80 MB again; 4 s later it sent 23 MB.
   A capped holder was still reading its socket buffer. After a lost connection the request lasts up to a minute. Ending it at each new offer would let two publishers of one file stop each other.
 - **Full servers.** `TestPartitionsLeaveNoExtraHoldersAndBlockNoSave` passes because its batch is below the 2 MiB from which one is [relayed](upload-relay.md). With files of 32,000 bytes it failed in 2 of 3 runs:
-  2 minutes after the heal, 8 and 25 of the 80 new files had 5 or 6 audited holders. All 12 servers had become full. A full server accepts a push into its margin, but starts no routine repair. That size was not run with direct pushes. It has since been [fixed](relayed-upload-onto-full-servers.md).
+  2 minutes after the heal, 8 and 25 of the 80 new files had 5 or 6 audited holders. All 12 servers had become full. A full server accepts a push into its margin, but starts no routine repair. That size was not run with direct pushes. It has since been [fixed](bugs/relayed-upload-onto-full-servers.md).
 - **Capped sources cost about 16 s for each holder,** since a receipt resets the starvation counts. 12 MB took 19 and 39 s with 4 and 5 operators at their monthly caps, and 1 s without caps.
 - **The sampled check misses small damage,** as documented. With the same 4 bytes wrong in every copy of 30 MB, `publish` exited 0 with "unchanged". `--restore` repaired them.
 - One full server of 1 to 3 operators fails a save with exit code 5, and the message names it.

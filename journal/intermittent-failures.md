@@ -108,7 +108,7 @@ A model repeated compiled tests on a loaded machine. In these cases the test was
 | holdings: `InterruptedUploadYieldsTheLastByte…` | 9 of 209 | The collector also aborts an interrupted upload at 0 available bytes, and sometimes did so before the test had checked that none were left | No collector runs. 0 of 444, and it still fails without its fix |
 | holdings: `ResumedObjectWithAWrongPrefix…` | Once under load | Inferred from the code: the fixture keeps an interrupted upload for only 600 ms | This test and two with the same premise keep it for 10 hours |
 
-A failure of `ReadsInALargeMesh` in the same runs was [a bug of the system](search-waits-for-directory.md).
+A failure of `ReadsInALargeMesh` in the same runs was [a bug of the system](bugs/search-waits-for-directory.md).
 
 **Left.** With about 4 cores for the whole suite, tests of `client`, `test/mesh` and `test/promises` miss their real-time limits.
 

@@ -57,11 +57,11 @@ A model that wrote none of the arguments read those behind the lost changes and 
 | `ReturningVoterUndoesARecovery`, `RecoveryWithAClockBehindIsUndone` | Holds only for today's procedure | A deliberate recovery has an operator, who could declare it. Such a server would keep its ledger and stop saving beside the lost history, whatever the sender and the time. An accidental restore lacks the declaration, and still returns. A mistaken one would leave a fork until data is replaced |
 | `ImportHidesALostChangeOfMembers` | Holds for a certain report | The server could list its former settings and keys as possibly lost, which would mostly be a false alarm |
 | `VotersAcceptAReceiptOfALostHistory` | **Proves too little** | It covers a restore after the holder's last message. The bug is a restore before the submission, which a restored holder can tell the voters. Their asking would also cover a publisher that has ended. It costs a round trip for each save |
-| `PinnedCopyMakesNoRoomForARepair` | Holds during the partition | The pin could end before it, while there is a quorum: voters would durably refuse a receipt whose file is certified, and a second `publish` would fetch another. That needs voters of one release. [The attempt](repair-stalls-on-full-disks.md#releasing-the-pin-of-a-certified-upload) without it let a save count a deleted copy |
+| `PinnedCopyMakesNoRoomForARepair` | Holds during the partition | The pin could end before it, while there is a quorum: voters would durably refuse a receipt whose file is certified, and a second `publish` would fetch another. That needs voters of one release. [The attempt](bugs/repair-stalls-on-full-disks.md#releasing-the-pin-of-a-certified-upload) without it let a save count a deleted copy |
 | `IsolatedServerServesARetiredFile`; the bytes of `LyingServerConfirmsAReplacedVersion` | Holds | Reads are promised without a quorum |
-| `VoterDeniesItsCommit` | **Does not hold** | The attempt with 2f + 1 denials ended the false 404, at a cost in availability. The argument takes a 404 for a read that must succeed, but a miss already gets 503 [after a restart without a quorum](emptied-voter-confirms-old-epoch.md#every-start). Left to try: 2f + 1, also for leases, or marking a 404 that has only f + 1 |
-| Both tests of a killed Python `get` | **Proves too little** | It shows that the copying process can be killed, but that need not be Python. A detached process could finish the copy of a complete download. A kill of both, or a power loss, would remain. `get` could also refuse such a file. **Since tried:** the detached copy [corrupted a later download](python-orphan-copy-corrupts-next-get.md), also under a lock, and was reverted. Python now renames over a hard link, and refuses a locked file |
+| `VoterDeniesItsCommit` | **Does not hold** | The attempt with 2f + 1 denials ended the false 404, at a cost in availability. The argument takes a 404 for a read that must succeed, but a miss already gets 503 [after a restart without a quorum](bugs/emptied-voter-confirms-old-epoch.md#every-start). Left to try: 2f + 1, also for leases, or marking a 404 that has only f + 1 |
+| Both tests of a killed Python `get` | **Proves too little** | It shows that the copying process can be killed, but that need not be Python. A detached process could finish the copy of a complete download. A kill of both, or a power loss, would remain. `get` could also refuse such a file. **Since tried:** the detached copy [corrupted a later download](bugs/python-orphan-copy-corrupts-next-get.md), also under a lock, and was reverted. Python now renames over a hard link, and refuses a locked file |
 | `RcloneOverHTTPSkipsAFileAfterAFailedHead`, the retired chunk over s3fs | Holds | The client decides without an answer from a server. The accounts of their source were not checked |
 
 The other lines claim no impossibility. One idea is not in their files: voters may refuse to sign what the rules accept, so the patterns of a
-[narrowed precondition](narrowed-precondition-mixes-a-directory.md) could accompany a submission, uncertified and without a new format.
+[narrowed precondition](bugs/narrowed-precondition-mixes-a-directory.md) could accompany a submission, uncertified and without a new format.

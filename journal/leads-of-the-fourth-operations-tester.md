@@ -1,7 +1,7 @@
 # Leads of the fourth operations tester
 
-The tester, a model, derived these from the code of ef5c8d4. Four others were fixed: [refusals after a restart](restarted-holder-omits-refusals.md), [a restored link](scrub-restores-link-as-copy.md),
-[the bytes of a lost save](expired-pin-deletes-lost-save.md) and [the usage after an error](failed-state-recovery-ignores-quota.md). None below was reproduced.
+The tester, a model, derived these from the code of ef5c8d4. Four others were fixed: [refusals after a restart](bugs/restarted-holder-omits-refusals.md), [a restored link](bugs/scrub-restores-link-as-copy.md),
+[the bytes of a lost save](bugs/expired-pin-deletes-lost-save.md) and [the usage after an error](bugs/failed-state-recovery-ignores-quota.md). None below was reproduced.
 
 | Lead | Assessment, from the code |
 |---|---|
@@ -12,4 +12,4 @@ The tester, a model, derived these from the code of ef5c8d4. Four others were fi
 | With `--receipt-count` below 4, a drain and an eviction need fewer own copies than repair | They still leave as many as a save needs. Copies may be made and evicted in turn |
 | An operator can rotate a server's key, which may end its loss delay, open challenges and conduct failures | Not examined |
 | After a restore into a running server that waits behind its anchor, it still waited 10 s later | Seen by the tester, who found that the remedy in `/readyz` omits the restart. Not examined |
-| More than 10 differing chunks of a small file exceed the tries of a merge | [Later changes](small-file-merge-gives-up.md) widened the search. A lying peer was not tried |
+| More than 10 differing chunks of a small file exceed the tries of a merge | [Later changes](bugs/small-file-merge-gives-up.md) widened the search. A lying peer was not tried |

@@ -21,10 +21,10 @@ The core, operations, client and saving testers, all models, read these from the
 | After a recovery, two certificates of one epoch and round are a vote conflict against each signer. Whoever kept a lost one may suspend all voters but one | The certified rule accepts that conflict. Each operator would rotate its server's key |
 | After a recovery that lost a change of voters, a member can name an offline server as the holder of that history, which stops saving | |
 | A voter without data and anchor that imports a lost history has a later epoch than the recovered mirrors, so the manual's wait for "their epoch" misleads | |
-| [A sole voter's unanchored epoch](full-sole-voter-anchors-no-confirmed-epoch.md), with a failed `fsync` or an epoch that moves the vote | |
+| [A sole voter's unanchored epoch](bugs/full-sole-voter-anchors-no-confirmed-epoch.md), with a failed `fsync` or an epoch that moves the vote | |
 | Writes of `.restored` and `.conflict` ignore errors | |
-| Without `HOME` there is no pending log and no warning. A new `.pending` directory is not synced in its parent | [Intents](abandoned-change-undoes-publish.md#intents) find those changes too |
+| Without `HOME` there is no pending log and no warning. A new `.pending` directory is not synced in its parent | [Intents](bugs/abandoned-change-undoes-publish.md#intents) find those changes too |
 | A reservation ends if another publisher makes the update's first change, or after 1,000 epochs | The update can then exit 5 |
 | A refused precondition leaves a pending record, so that machine's next command cancels | It costs one epoch |
 
-Two other leads are fixed: an [unread backup](unread-backup-is-never-retried.md), and a remedy of `/readyz` that omitted the restart.
+Two other leads are fixed: an [unread backup](bugs/unread-backup-is-never-retried.md), and a remedy of `/readyz` that omitted the restart.

@@ -9,6 +9,6 @@ After the restart, `get -r` downloaded everything to a fifth file system, which 
 |---|---|---|
 | Power loss, ext4 | 6 | All 25,043 confirmed files were read |
 | Power loss, XFS | 6 | All 23,842 confirmed files were read |
-| The devices run out of space and fail writes, then power loss and `e2fsck` | 54 | In 51, every confirmed file was read. In 3, [an epoch was lost and saving stopped](failed-sync-shows-unsynced-epoch.md) |
+| The devices run out of space and fail writes, then power loss and `e2fsck` | 54 | In 51, every confirmed file was read. In 3, [an epoch was lost and saving stopped](bugs/failed-sync-shows-unsynced-epoch.md) |
 
 No server was excluded in a round that finished. After the last shutdown no downloaded file had wrong bytes.

@@ -16,12 +16,12 @@ One read now feeds SHA-256, BLAKE3, listed checksums and the key search on separ
 SHA-256 on one core is the limit. The parallel pass costs more CPU, for its copies and wake-ups.
 `benchmarks/publish-source.sh` gives 0.05 s for an unchanged 4 GiB on ext4 and 0.42 s on tmpfs (load 65 to 170, one run each).
 
-Rejected for the existence check: attestations, which [lag behind a loss](publish-unchanged-for-lost-file.md), and a proof for each file, which is a request for each.
+Rejected for the existence check: attestations, which [lag behind a loss](bugs/publish-unchanged-for-lost-file.md), and a proof for each file, which is a request for each.
 The price of samples is that `publish` no longer repairs one damaged block that no holder has noticed. `--restore` does.
 
 ## Writes that change no time
 
-The last read [existed for writes through a mapping](memory-mapped-rewrite-is-missed.md). With a cache, such a write would also make later commands say "unchanged".
+The last read [existed for writes through a mapping](bugs/memory-mapped-rewrite-is-missed.md). With a cache, such a write would also make later commands say "unchanged".
 
 | Option | Result |
 |---|---|

@@ -11,7 +11,7 @@ Only snapshots of a quorum with their anchors saved without a recovery. The retu
 |---|---|
 | A holder has the bytes and never had the lost epoch | **Lost.** The recovery expired its pin, and it deleted an upload older than 17 hours at once. Such objects now stay for the retention period (`TestRecoveryKeepsTheUploadsThatALostEpochMayHaveSaved`) |
 | A lost history adds and retires a file, and the same bytes are published there after the recovery | **Lost.** The merge retired the later save. Fixed: it now stays, as a conflict |
-| A lost history retires a file, and `publish --replace` repeats its unchanged bytes after the recovery | The merge retires the file and says so. [Fixed later](merge-ends-confirmed-file.md) |
+| A lost history retires a file, and `publish --replace` repeats its unchanged bytes after the recovery | The merge retires the file and says so. [Fixed later](bugs/merge-ends-confirmed-file.md) |
 | A halted voter beside recovered ones | They failed each other's audits, for an audit loss, an open challenge and misconduct. Generations now give each other no verdict (`TestServersOfTwoGenerationsDoNotFailEachOther`) |
 | Operator keys sign in place of running voters, under 4 writers | 14 of 751 saves were absent until the merge, without a warning. Such a key is now refused for a reachable voter |
 | A file is named `recovered` | The merge failed with a clear message, and saved nothing. Fixed: it uses `recovered-2` |

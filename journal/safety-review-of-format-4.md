@@ -27,9 +27,9 @@ Voters match them while they build and check a proposal. The stall of a running 
 | A budget for each check, beyond which a path counts as covered | Safe, but a set has up to 2,048 changes and compares each pair. It also needs a limit for each publisher in the pool |
 
 **Former keys can block a draft** (`TestKnownIssueFormerKeysBlockTheDraftOfARecovery`). A draft supersedes every record that verifies from the genesis, so a forged one can use up the generations.
-Ignoring records that the own header does not authorize would break the recovery of a server that has missed a rotation. [Fixed later](unfinished-recovery-is-completed-later.md#former-keys).
+Ignoring records that the own header does not authorize would break the recovery of a server that has missed a rotation. [Fixed later](bugs/unfinished-recovery-is-completed-later.md#former-keys).
 
-**A signature of a recovery does not expire** (`TestLimitUnfinishedRecoveryCanBeCompletedLater`). An expiry by epoch would also refuse a recovery to the holders of lost epochs. It was a limit in the threat model, and was [fixed later](unfinished-recovery-is-completed-later.md).
+**A signature of a recovery does not expire** (`TestLimitUnfinishedRecoveryCanBeCompletedLater`). An expiry by epoch would also refuse a recovery to the holders of lost epochs. It was a limit in the threat model, and was [fixed later](bugs/unfinished-recovery-is-completed-later.md).
 
 Seen by reading only:
 

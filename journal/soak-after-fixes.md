@@ -14,12 +14,12 @@ Nothing else ran in the first 18 minutes, which hold the scheduled faults, excep
 At minute 7 no CPU was idle: the servers had 55% and the generators 42%. The profiles of 16 servers and of the generators showed no dominant function.
 
 [Earlier runs](soak.md#the-failed-reads) saturated at the same moment, but failed at most 39,531 reads there. They had another seed and other machines, and 420af68 was not run beside this one.
-Servers now need [7% to 24% more CPU time](cost-of-correctness.md#after-the-later-fixes) for a read, so the fixes may have caused the difference. [A later comparison](partition-multiplies-requests.md) confirmed the regression, and removed most of it.
+Servers now need [7% to 24% more CPU time](cost-of-correctness.md#after-the-later-fixes) for a read, so the fixes may have caused the difference. [A later comparison](bugs/partition-multiplies-requests.md) confirmed the regression, and removed most of it.
 
 None of the 74 million generated reads was wrong. Both records kept P1 to P6, and no honest server was excluded. These checks failed, and their causes were not traced:
 
 - The recorders had 12 and 714 failed reads that the checker requires to succeed. Some ended after 30 s with "no mirror is known".
-- In one record, a server that signs receipts without claiming the files was verified in 7.5% of the judged views. The limit is 3%. That was later traced to [the checker](checker-takes-timeout-for-detection.md).
+- In one record, a server that signs receipts without claiming the files was verified in 7.5% of the judged views. The limit is 3%. That was later traced to [the checker](bugs/checker-takes-timeout-for-detection.md).
 - The mean number of goroutines grew from 356 to 402 between the first two windows, where the limit is 391. It was 330 to 335 afterwards.
 
 ## A fifth of the read rate

@@ -188,7 +188,7 @@ Three models judged changes that they had not written. The verdicts are model-la
 
 | Change | Verdict | Result |
 |---|---|---|
-| 9e78757: two tests replace `TestAdoptionKeepsTheQuotaAndContinuesUnderAHigherOne` | The old test was wrong: it required a bound that no release had, and that [withdrew adopted files](small-quota-withdraws-adopted-files.md). As strict on the bound that remains: the same error, used bytes, link count and continuation, now at the volume's reserve | `TestQuotaDoesNotLimitAdoption` requires the opposite of the removed rule. From the diff |
+| 9e78757: two tests replace `TestAdoptionKeepsTheQuotaAndContinuesUnderAHigherOne` | The old test was wrong: it required a bound that no release had, and that [withdrew adopted files](bugs/small-quota-withdraws-adopted-files.md). As strict on the bound that remains: the same error, used bytes, link count and continuation, now at the volume's reserve | `TestQuotaDoesNotLimitAdoption` requires the opposite of the removed rule. From the diff |
 | 9e78757: `TestChecksGradeTheirInput` expects "Free space on the volume", not "storage.quota" | As strict: the same input and grade, and the old advice no longer helps | From the diff |
 | `TestNewClientDoesNotWaitForIsolatedServersToRefuse` passes if 1 of 5 attempts is fast | **Weaker** for intermittent stalls. A single attempt passed 40 of 40 runs | It now requires 3 of 5 |
 | 17da1e3: the slow disk's auditor; 73db7f2: the checker's online keys | Looser, but justified | Kept |

@@ -24,7 +24,7 @@ The benchmark's mesh has 28 servers, five of them at 2,000 Mbit/s: two in `eu`, 
 The relayed bytes are verified only at the end of each object, so a lie costs that object's transfer. Proofs for each piece would need the publisher to keep the tree of every file.
 
 Only four holders receive a large batch during the upload. With all seven, the 50 Mbit/s servers are still fetching at the certificate, and their repair fetches the same bytes beside the job.
-For that reason the publisher also cancels backups that it no longer needs. [A later decision](relayed-upload-onto-full-servers.md) replaced both rules.
+For that reason the publisher also cancels backups that it no longer needs. [A later decision](bugs/relayed-upload-onto-full-servers.md) replaced both rules.
 
 ## Chain, tree or first holder
 
@@ -61,7 +61,7 @@ One mesh on that machine, three runs, the data sets in the order chunks, mixed, 
 I first relayed everything above 64 KiB, and then sent batches of up to 2 MiB to all seven from their feeder, so that a paused holder costs no timeout.
 `TestPartitionsLeaveNoExtraHoldersAndBlockNoSave`, which saves 1.3 MB onto nearly full servers, then ended with six audited holders in 5 of 12 runs, against 0 of 8 with direct pushes.
 In the run that I examined, seven servers stored the file, and one did not claim it. My guess is that its shard lacked another file, which a full server does not repair.
-Batches of up to 2 MiB are therefore pushed to all seven, as before. A larger batch onto nearly full servers could end with fewer than seven holders: see [the two causes](relayed-upload-onto-full-servers.md).
+Batches of up to 2 MiB are therefore pushed to all seven, as before. A larger batch onto nearly full servers could end with fewer than seven holders: see [the two causes](bugs/relayed-upload-onto-full-servers.md).
 
 ## Long round trips
 
