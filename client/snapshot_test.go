@@ -260,7 +260,7 @@ func TestReadFilesGivesEachFileItsBytesOrItsError(t *testing.T) {
 func TestSnapshotShowsTheNearestTag(t *testing.T) {
 	t.Parallel()
 	mesh, reader, publisher := startWritableMesh(t, certifyChange)
-	for _, directory := range []string{"set", "set/inner"} {
+	for _, directory := range []string{"set/inner", "set"} {
 		mesh.Publish(map[string][]byte{"set/inner/file": []byte(directory), "set/other/file": []byte(directory)})
 		if _, err := publisher.CreateTag(t.Context(), directory, "v1", 0); err != nil {
 			t.Fatal(err)

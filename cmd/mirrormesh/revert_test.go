@@ -72,16 +72,17 @@ func TestRevertAgreesWithAConcurrentRetirement(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNearerTagChangesTheVersionOfAPath(t *testing.T) {
+func TestNearerTagCannotChangeTheVersionOfAPath(t *testing.T) {
 	f := newOwnerFixture(t)
 	f.acceptChanges(func() {}, func() {})
 	f.Publish(map[string][]byte{"survey/2026/a": []byte("first")})
 	f.run(exitSuccess, "tag", "survey", "v1", "--key", "publisher.key")
 	f.Publish(map[string][]byte{"survey/2026/a": []byte("second")})
 	f.checkOutput("first", "get", "survey/2026/a", "--tag", "v1", "-o", "-")
-	runCommandLine(t.Context(), []string{"tag", "survey/2026", "v1", "--key", "publisher.key"}, io.Discard, io.Discard) // A refusal would be correct too.
-	actual := f.run(exitSuccess, "get", "survey/2026/a", "--tag", "v1", "-o", "-")
-	knownissue.ExpectFailure(t, actual == "first", "the same path and tag now give text=%q", actual)
+	f.checkContains(f.run(exitFailure, "tag", "survey/2026", "v1", "--key", "publisher.key"), `tag "v1" of directory "survey/"`)
+	f.writeSourceFiles(map[string]string{"source/b": "third"})
+	f.checkContains(f.run(exitFailure, "publish", "source", "--as", "survey/2026", "--tag", "v1", "--key", "publisher.key"), "nothing was saved")
+	f.checkOutput("first", "get", "survey/2026/a", "--tag", "v1", "-o", "-")
 }
 
 func TestKnownIssueRevertRefusesAPathThatHasChangedItsKind(t *testing.T) {

@@ -2,10 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -77,15 +77,16 @@ func newTagsCommand(global *globalOptions) *cobra.Command {
 
 // checkTagIsFree refuses, before anything changes, a publish whose tag exists. A repetition that changes no file passes.
 func checkTagIsFree(ctx context.Context, archive *client.Client, publisher *client.Publisher, flags publishFlags, files iter.Seq2[client.SourceFile, error], options client.PublishOptions) error {
-	tags, err := archive.ListTags(ctx, flags.archivePath)
-	index := slices.IndexFunc(tags, func(tag client.Tag) bool { return tag.Name == flags.tag })
-	if err != nil || index < 0 {
+	tagged, err := archive.OpenSnapshot(ctx, client.SnapshotOptions{Directory: flags.archivePath, Tag: flags.tag})
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	options.DryRun = true
 	plan, err := publisher.PublishSorted(ctx, files, options)
 	if err == nil && plan.AddedCount+plan.ReplacedCount+plan.DeletedCount > 0 {
-		return fmt.Errorf("%w: tag %q already names epoch %d, and a tag never changes; nothing was saved", client.ErrConflict, flags.tag, tags[index].Epoch)
+		return fmt.Errorf("%w: tag %q already names epoch %d, and a tag never changes; nothing was saved", client.ErrConflict, flags.tag, tagged.Epoch().Number)
 	}
 	return err
 }

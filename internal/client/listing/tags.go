@@ -92,9 +92,14 @@ func FindTagEpoch(ctx context.Context, c *session.Client, directory, name string
 	if err != nil {
 		return 0, err
 	}
-	epoch, err := changeset.FindTagEpoch(directory, name, !newest.IsUnconfirmed, func(key string) (manifest.Row, error) { return FindRow(ctx, c, key) })
-	if err == nil && epoch == 0 {
+	tag, _, err := FindTag(ctx, c, directory, name)
+	if err == nil && tag.Epoch == 0 {
 		err = newest.ConvertMiss(fmt.Errorf("tag %q of directory %q: %w in epoch %d", name, directory, model.ErrNotFound, newest.Number))
 	}
-	return epoch, err
+	return tag.Epoch, err
+}
+
+// FindTag is [changeset.FindTag] in the newest verified epoch.
+func FindTag(ctx context.Context, c *session.Client, directory, name string) (_ changeset.Tag, createdEpoch uint64, _ error) {
+	return changeset.FindTag(directory, name, func(key string) (manifest.Row, error) { return FindRow(ctx, c, key) })
 }

@@ -34,28 +34,27 @@ func (p *Publisher) CreateTag(ctx context.Context, directory, name string, epoch
 	if err := checkDirectoryExists(ctx, c, directory, tag.Epoch); err != nil {
 		return 0, err
 	}
-	key := changeset.FormatTagPrefix(directory) + name
-	row, err := listing.FindRow(ctx, c, key)
-	if err == nil && row.Epoch == 0 {
+	existing, createdEpoch, err := listing.FindTag(ctx, c, directory, name)
+	if err == nil && createdEpoch == 0 {
 		pending := &draft{body: changeset.Publication{Tag: &tag}}
 		if err = p.retrySave(ctx, func() error { return p.certifyPublication(ctx, pending, nil) }); err == nil || errors.Is(err, errPlanOutdated) {
-			row, err = listing.FindRow(ctx, c, key)
+			existing, createdEpoch, err = listing.FindTag(ctx, c, directory, name)
 		}
 	}
 	if err != nil {
 		return 0, err
 	}
-	existing, _, err := changeset.ParseTag(row)
-	if err != nil {
-		return 0, err
+	if createdEpoch == 0 {
+		return 0, fmt.Errorf("%w: the voters refused tag %q, but no such tag is certified; repeat the command", model.ErrUnavailable, name)
 	}
 	for difference, err := range listing.Diff(ctx, c, directory, existing.Epoch, tag.Epoch) {
 		if err == nil {
-			err = fmt.Errorf("%w: tag %q names epoch %d, in which path %q differs; a tag never changes", model.ErrConflict, name, existing.Epoch, difference.Path)
+			err = fmt.Errorf("%w: tag %q of directory %q names epoch %d, in which path %q differs; a tag never changes",
+				model.ErrConflict, name, existing.Directory+"/", existing.Epoch, difference.Path)
 		}
 		return 0, err
 	}
-	return existing.Epoch, WaitUntilVisible(ctx, c, row.Epoch)
+	return existing.Epoch, WaitUntilVisible(ctx, c, createdEpoch)
 }
 
 func checkDirectoryExists(ctx context.Context, c *session.Client, directory string, epoch uint64) error {

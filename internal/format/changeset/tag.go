@@ -50,20 +50,28 @@ func ParseTag(row manifest.Row) (_ Tag, publisherNumber uint16, _ error) {
 	return Tag{directory, name, value.Epoch}, value.PublisherNumber, err
 }
 
-// FindTagEpoch returns the epoch of the tag name of path, or of the nearest directory above it that has one, or 0.
-// getRow returns the zero Row for an absent key. Unless isNewest is set, only a tag of path itself counts, since a
-// later table may have a nearer one.
-func FindTagEpoch(path, name string, isNewest bool, getRow func(key string) (manifest.Row, error)) (uint64, error) {
+// FindTag returns the tag name of path, or of the nearest directory above it that has one, and the epoch that created it.
+// That epoch is 0 if there is none. The voters refuse a nearer tag, so a tag that is found is final.
+// getRow returns the zero Row for an absent key.
+func FindTag(path, name string, getRow func(key string) (manifest.Row, error)) (_ Tag, createdEpoch uint64, _ error) {
 	for ; ; path = path[:max(strings.LastIndexByte(path, '/'), 0)] {
 		row, err := getRow(FormatTagPrefix(path) + name)
 		if err == nil && row.Epoch != 0 {
 			tag, _, err := ParseTag(row)
-			return tag.Epoch, err
+			return tag, row.Epoch, err
 		}
-		if err != nil || path == "" || !isNewest {
-			return 0, err
+		if err != nil || path == "" {
+			return Tag{}, 0, err
 		}
 	}
+}
+
+// FindStoredTag is [FindTag] in table.
+func FindStoredTag(table manifest.Table, path, name string) (_ Tag, createdEpoch uint64, _ error) {
+	return FindTag(path, name, func(key string) (manifest.Row, error) {
+		row, _, err := table.Get(key)
+		return row, err
+	})
 }
 
 // ListTags returns the tags of every directory that table has gained after afterEpoch.
@@ -96,9 +104,9 @@ func (s State) checkTag(signer signing.PublicKey, publication Publication) error
 	if tag.Epoch > s.Header.Epoch || s.Members.BaseEpochs.IsSkipped(tag.Epoch, s.Header.Epoch) {
 		return newRejection(CodeInvalid, tag.Directory, "the tag's epoch=%d is not certified", tag.Epoch)
 	}
-	row, isTaken, err := s.Table.Get(FormatTagPrefix(tag.Directory) + tag.Name)
-	if isTaken {
-		return newRejection(CodeStale, tag.Directory, "it has the tag %q since epoch=%d, and a tag never changes", tag.Name, row.Epoch)
+	existing, createdEpoch, err := FindStoredTag(s.Table, tag.Directory, tag.Name)
+	if createdEpoch != 0 {
+		return newRejection(CodeStale, tag.Directory, "directory=%q has the tag %q since epoch=%d, and a tag never changes", existing.Directory, tag.Name, createdEpoch)
 	}
 	return err
 }

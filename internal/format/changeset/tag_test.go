@@ -72,6 +72,8 @@ func TestTagNeverChanges(t *testing.T) {
 		expected changeset.Code
 	}{
 		{second, changeset.CodeStale},
+		{state.signTag(state.owner, "labs/a/below", "v1", 1), changeset.CodeStale},
+		{state.signTag(state.owner, "below-the-root", "v1", 1), changeset.CodeStale},
 		{state.signTag(state.owner, "labs/a", "v2", 3), changeset.CodeInvalid},
 		{state.signTag(state.owner, "labs/a", "v 2", 1), changeset.CodeInvalid},
 		{state.signTag(state.owner, "labs/a", strings.Repeat("v", 101), 1), changeset.CodeInvalid},

@@ -6,7 +6,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
@@ -19,12 +18,9 @@ func NewLedgerTagFinder(l *Ledger) lookup.TagFinder {
 		}
 		state := l.Ledger.Current()
 		isConfirmed = isConfirmed && state.Header.Epoch >= confirmedEpoch
-		epoch, err := changeset.FindTagEpoch(path, name, isConfirmed, func(key string) (manifest.Row, error) {
-			row, _, err := state.Table.Get(key)
-			return row, err
-		})
-		if err != nil || epoch != 0 {
-			return epoch, err
+		tag, _, err := changeset.FindStoredTag(state.Table, path, name)
+		if err != nil || tag.Epoch != 0 {
+			return tag.Epoch, err
 		}
 		err = fmt.Errorf("tag=%q of path=%q: %w", name, path, lookup.ErrNotFound)
 		if !isConfirmed {
