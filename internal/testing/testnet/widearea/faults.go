@@ -156,8 +156,7 @@ func isHonest(server testnet.Server) bool { return !server.Sybil }
 // convertSybils restarts this machine's Sybils that are not of the scenario's kind. They keep that kind after the run,
 // because hundreds of simultaneous restarts disturb the mesh and saturate their machines.
 func (r *run) convertSybils(ctx context.Context) error {
-	isSybil := func(server testnet.Server) bool { return isLocal(server) && server.Sybil }
-	others := r.state.Select(func(server testnet.Server) bool { return isSybil(server) && server.Byzantine != r.SybilKind })
+	others := r.state.Select(func(server testnet.Server) bool { return isLocalSybil(server) && server.Byzantine != r.SybilKind })
 	if len(others) == 0 {
 		return nil
 	}
@@ -166,7 +165,7 @@ func (r *run) convertSybils(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, arrivalTimeout)
 	defer cancel()
-	return testnet.WaitUntilReady(ctx, r.network.State().Select(isSybil))
+	return testnet.WaitUntilReady(ctx, r.network.State().Select(isLocalSybil))
 }
 
 // injectFaults applies plan to this machine's servers other than Sybils. When ctx ends it leaves them running and honest.

@@ -81,7 +81,8 @@ func Up(ctx context.Context, options Options, progress io.Writer) (*Mesh, error)
 	if err == nil && options.FromInit {
 		err = m.growArchive(ctx)
 	} else if err == nil {
-		err = m.startServers(ctx)
+		sybils := m.network.State().Select(isLocalSybil)
+		err = errors.Join(m.network.SetByzantine(DefaultScenario().SybilKind, testnet.Names(sybils)...), m.startServers(ctx))
 		m.Phases = append(m.Phases, endPhase())
 		_, _, err = m.waitAtBarrier(ctx, "started", populateTimeout, nil, err)
 	}
@@ -165,5 +166,7 @@ func (m *Mesh) isEmulated() bool { return len(m.Machines) == 1 }
 func (m *Mesh) logProgress(format string, arguments ...any) {
 	fmt.Fprintln(m.progress, time.Now().Format(time.TimeOnly), fmt.Sprintf(format, arguments...))
 }
+
+func isLocalSybil(server testnet.Server) bool { return isLocal(server) && server.Sybil }
 
 func isLocal(server testnet.Server) bool { return !server.Remote }
