@@ -57,3 +57,8 @@ Its reader uses less than half of the CPU time, and that is what a starved machi
 
 - Each run restarted all Sybils 5 s before its reads, and again after them. The first restart fell into the measured start. The second saturated their machines' tunnels for minutes, so they were stopped for the later runs. They now change their kind once, before the mesh settles.
 - The recorder and the loss of the fastest tenth were dropped, to keep machine time for a second table.
+
+## The question for the second table
+
+Do the changes for a congested reader and the lower CPU time of a read end the collapse on 400 servers? One host can imitate a slow link, but not a starved virtual machine behind a tunnel.
+The second run also records the promises during the loss of the fastest tenth, which the first one dropped.
