@@ -52,3 +52,8 @@ One run each, with no run of 29ef398 beside it:
 - A client on a lost history cannot follow a recovery by a freshness certificate alone, so it gets the commits too.
 
 A model wrote the code and the tests.
+
+## Repeated searches
+
+`TestReadsWithoutACertificateSendNoMoreThanInAHealthyMesh` failed on a loaded machine, with 325 requests against a limit of 323. A delay of 40 ms for each request reproduced that:
+after 10 s a second search of 8 servers ran beside the renewals, which already ask a random server every 2 s. A failed renewal now postpones the next search. The test is unchanged.

@@ -57,6 +57,19 @@ The lookups with a fetch or a second request fell from 88% to 20% at 12 s, and t
 
 The last of these alone did not end an overload of 13 clients behind one link of 700 Mbit/s: one run had 1.88 bytes sent for each byte before it, and 1.93 after. These changes have not been timed apart. Early connections gained nothing measurable among 17 caches. They stay because they find the caches that are down, which a reader among 110 would otherwise meet in a read.
 
+## After those changes
+
+47b4ebbd, which also has other changes of the scheduler. Runs of 20 s, so half of each is the start.
+
+| | Warm | One-shot | Plain |
+|---|---|---|---|
+| 60 servers, seeds 7411 to 7413 | 33; 334. 28; 278. 31; 384 | 98; 1,176. 87; 454. 90; 720 | 137; 868. 119; 545. 138; 454 |
+| HTTPS, MTU 1,500, 28 servers at half the rate, seeds 7401 to 7403 | 31; 1,151. 31; 475. 29; 508 | 206; 1,194. 196; 586. 195; 504 | 180; 589. 187; 523. 165; 629 |
+| The same before hints, 3a954d70, alternating | 45; 1,056. 41; 421. 35; 442 | 240; 1,290. 222; 624. 216; 546 | 175; 1,196. 185; 533. 163; 634 |
+
+The host took 12% of the CPU time in seed 7411. **With HTTPS the warm p99 is 9 to 15% worse in every seed.** I did not find out which change causes that.
+One candidate is that caches no longer fetch small files, in a region whose holders are elsewhere.
+
 ## Other round trips
 
 `go test ./internal/server/api -bench FullSize` has 600 servers and 50,000 entries. These sizes are with a list of 101 signatures.

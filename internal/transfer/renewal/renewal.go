@@ -22,7 +22,7 @@ const (
 	maxRetryDelay   = 2 * time.Second
 	// markLifetime is how long after an attempt without a certificate reads wait for no other.
 	markLifetime = 5 * time.Second
-	// searchInterval follows a search that has found no certificate.
+	// searchInterval follows a search that has found no certificate, and each failed renewal after it.
 	searchInterval = 10 * time.Second
 	// nonceDuration is how long a reader sends nonces after its clock has rejected a certificate.
 	nonceDuration = time.Minute
@@ -106,6 +106,9 @@ func (s *State) FinishRenewal(now time.Time) {
 	s.isRenewing = false
 	if s.IsMarked() {
 		s.markedAt = now
+	}
+	if !s.searchAt.IsZero() { // These renewals ask random servers, so they continue the search.
+		s.searchAt = now.Add(searchInterval)
 	}
 	if s.isEnding(now) {
 		s.renewalAt = now.Add(backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, s.failureCount))

@@ -105,3 +105,23 @@ func TestNonceCertificateLastsFromTheQuery(t *testing.T) {
 		t.Errorf("a query without a nonce: err=%v, expected ErrInvalid", err)
 	}
 }
+
+func TestFailedRenewalsTakeThePlaceOfFurtherSearches(t *testing.T) {
+	var state State
+	now, searchCount := startTime, 0
+	for ; now.Sub(startTime) < 6*searchInterval; now = now.Add(100 * time.Millisecond) {
+		state.RecordMark(now)
+		if isStarted, _ := state.StartRenewal(now); isStarted {
+			state.FinishRenewal(now)
+		}
+		if state.StartSearch(now) {
+			searchCount++
+		}
+	}
+	if searchCount != 1 {
+		t.Errorf("searchCount=%d beside renewals, expected 1", searchCount)
+	}
+	if !state.StartSearch(now.Add(searchInterval)) {
+		t.Errorf("no search starts after searchInterval=%v without a renewal", searchInterval)
+	}
+}
