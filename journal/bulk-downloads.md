@@ -94,3 +94,18 @@ On the shared machine, four clients completed `mixed` with the right bytes besid
 | `get -r` of 100,000 files of 25 KB at 1 Gbit/s to ext4, without a route for 305 s | It finished 17 s after the route returned, with 1.6 GiB left, in 183 MiB (local) |
 | The same without the outage | 22.0 s, 91% of the link, in 201 MiB (local) |
 | `benchmarks/joining-server.sh` on ext4 | 10,200 files/s; rsync without a sync 8,900 (local) |
+
+## After the second regional copy and the congested reader
+
+`FILE_SEED=N benchmarks/data-sets.sh --cases get --repeats 2` on a quiet machine, the commits alternating, in seconds. Placement, the emulation and the scheduler all differ between them.
+
+| | Seed | `large` | `mixed` | `chunks` |
+|---|---|---|---|---|
+| 242c180e | 7421 | 3.62, 4.96 | 1.78, 1.78 | 1.45, 1.46 |
+| 93475b16 | 7421 | 3.28, 3.43 | 1.79, 1.84 | 1.18, 1.37 |
+| 242c180e | 7422 | 3.06, 3.13 | 2.24, 3.66 | 1.17, 1.43 |
+| 93475b16 | 7422 | 3.38, 4.09 | 1.77, 2.28 | 1.26, 1.85 |
+| 242c180e | 7423 | 3.09, 3.39 | 1.94, 3.04 | 1.31, 2.04 |
+| 93475b16 | 7423 | 3.58, 3.64 | 1.77, 2.19 | 1.21, 1.29 |
+
+The slowest runs are faster. `large` still misses 3 s in every run, and is slower for two seeds, which was not diagnosed.
