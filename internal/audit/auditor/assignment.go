@@ -22,6 +22,8 @@ type progress struct {
 	// open holds the samples that the server must answer before it gets a new draw.
 	open     []challenge.Sample
 	deferred []deferredSample
+	// withdrawn holds the last [challenge.MaxSampleCount] open samples that the server withdrew instead of answering.
+	withdrawn []challenge.Sample
 	// remainingSampleCount is the number of further samples that the server must pass.
 	remainingSampleCount int
 	// suspectUntil is the time until which newly claimed shards, and newly claimed files up to maxPassedEpoch, get the recovery

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,6 +86,7 @@ func (e *auditRun) run(ctx context.Context) {
 		return
 	}
 	reopenUnresolved(e)
+	reopenReclaimed(e)
 	covered := e.service.files.selectCovered(&e.inventory, e.inventory.Shards)
 	reads, err := e.drawPublicReads(covered)
 	e.err = err
@@ -127,6 +129,18 @@ func (e *auditRun) run(ctx context.Context) {
 	}
 }
 
+// reopenReclaimed opens each withdrawn sample that the inventory covers again. Random samples would miss one file among many.
+func reopenReclaimed(e *auditRun) {
+	e.withdrawn = slices.DeleteFunc(e.withdrawn, func(sample challenge.Sample) bool {
+		record, isLive := e.service.lookUpSample(sample)
+		isReclaimed := isLive && e.claim.covers(sample.ID, record.AddedEpoch)
+		if isReclaimed {
+			e.addOpen([]challenge.Sample{sample}, &e.service.config.Policy, e.startedAt)
+		}
+		return isReclaimed || !isLive
+	})
+}
+
 // askOpenSamples repeats the unanswered samples that the current inventory still covers.
 // Withdrawing one instead of answering it costs the server a recovery audit.
 func (e *auditRun) askOpenSamples(ctx context.Context) bool {
@@ -142,6 +156,9 @@ func (e *auditRun) askOpenSamples(ctx context.Context) bool {
 			probes = append(probes, probe{sample, record.Object.Size})
 		default:
 			e.requireRecovery(&e.service.config.Policy, e.startedAt)
+			if !slices.Contains(e.withdrawn, sample) {
+				e.withdrawn = append(e.withdrawn[max(0, len(e.withdrawn)+1-challenge.MaxSampleCount):], sample)
+			}
 		}
 	}
 	e.open = nil

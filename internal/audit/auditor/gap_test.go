@@ -13,6 +13,8 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
@@ -232,17 +234,42 @@ func TestWithheldPageCostsTheCreditOfAllPages(t *testing.T) {
 }
 
 // The server withdraws its pages, passes the recovery samples on its other files, and attests the same pages again.
-// One auditor's 300 samples miss the file about one time in 30, so the test needs all 7 auditors.
+// One recovery sample among its 85 files misses as often as the default 300 do among 25,000.
 func TestWithdrawalAndNewClaimRestoreNoCreditForADroppedFile(t *testing.T) {
-	runMesh(t, 8, func(m *testMesh) {
+	policy := membership.DefaultPolicy()
+	policy.ShardBits, policy.RecoverySampleCount = testShardBits, 1
+	runArchive(t, membershiptest.NewCustom(4, 4, policy, func(*membership.Founding) {}), 25*time.Second, func(m *testMesh) {
 		dropped := m.withholdPageOfDroppedFile()
-		time.Sleep(30 * time.Minute)
+		time.Sleep(time.Hour)
 		retained := m.servers[0].holdings.Inventory().Retained
 		for range 2 {
 			for _, attested := range []attestation.IDRanges{nil, retained} {
 				m.servers[0].holdings.edit(func(h *fakeHoldings) { h.retained = attested })
 				m.denyCredit(2*time.Minute, dropped)
 			}
+		}
+	})
+}
+
+// The server withdraws its pages, fetches every file, and closes its gap.
+func TestReclaimedFilesAreCreditedAfterTheRecoverySamples(t *testing.T) {
+	runMesh(t, 4, func(m *testMesh) {
+		dropped, holdings := m.withholdPageOfDroppedFile(), m.servers[0].holdings
+		time.Sleep(time.Hour)
+		holdings.edit(func(h *fakeHoldings) { h.retained = nil })
+		m.denyCredit(2*time.Minute, dropped)
+		holdings.edit(func(h *fakeHoldings) {
+			for _, file := range testFiles() {
+				h.files[file.object.ID] = file
+			}
+			h.gaps, h.proofCount = nil, 0
+		})
+		time.Sleep(2 * time.Minute)
+		var proofCount int
+		holdings.edit(func(h *fakeHoldings) { proofCount = h.proofCount })
+		expected := len(m.listAuditors(0)) * m.archive.Genesis.Policy.RecoverySampleCount
+		if isHolder := m.isHolder(1, 0, dropped); !isHolder || proofCount < expected {
+			m.t.Errorf("isHolder=%t after proofCount=%d, expected an audited holder after at least %d proofs", isHolder, proofCount, expected)
 		}
 	})
 }
