@@ -38,13 +38,13 @@ type job struct {
 	err    error
 }
 
-// requireRepairRate returns a context that ends once the ledger has all objects, while progress has been below the minimum rate of
-// a repair for Config.SlowJobTimeout. No publisher watches such a job, and repair waits for it. The caller calls stop.
+// requireRepairRate returns a context that ends once all objects are live, while progress has been below the minimum rate of a repair
+// for Config.SlowJobTimeout. Its publisher may have returned, and repair waits for the job. The caller calls stop.
 func requireRepairRate(ctx context.Context, config *Config, objects []content.Object, progress *relay.Progress) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	isUncertified := func(object content.Object) bool {
-		_, found, _ := config.Ledger.LookupID(object.ID) // After an error the next interval asks again.
-		return !found
+	isIgnoredByRepair := func(object content.Object) bool {
+		record, found, _ := config.Ledger.LookupID(object.ID) // After an error the next interval asks again.
+		return !found || !record.IsLive()
 	}
 	interval := cmp.Or(config.SlowJobTimeout, defaultSlowJobTimeout)
 	var watcher sync.WaitGroup
@@ -52,7 +52,7 @@ func requireRepairRate(ctx context.Context, config *Config, objects []content.Ob
 		for previousBytes := int64(0); wakeup.Sleep(ctx, interval) == nil; {
 			receivedBytes := progress.ReceivedBytes.Load()
 			isSlow := float64(receivedBytes-previousBytes) < repair.MinBytesPerSecond*interval.Seconds() && progress.DiskTaskCount.Load() == 0
-			if previousBytes = receivedBytes; isSlow && !slices.ContainsFunc(objects, isUncertified) {
+			if previousBytes = receivedBytes; isSlow && !slices.ContainsFunc(objects, isIgnoredByRepair) {
 				cancel()
 			}
 		}

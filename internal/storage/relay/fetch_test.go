@@ -117,6 +117,21 @@ func TestTricklingSourceDelaysAJobOnlyUntilItsObjectsAreCertified(t *testing.T) 
 	}
 }
 
+// The publisher of retired bytes awaits the receipt, and repair does not fetch them.
+func TestSlowJobContinuesForAnObjectThatIsRetired(t *testing.T) {
+	t.Parallel()
+	holders, upload := startHolders(t), newUpload(100_000)
+	holders[0].ledger.Publish(map[string][]byte{"file": upload.data})
+	holders[0].ledger.Retire("mistake", "file")
+	requireNoError(t, holders[0].pushUpload(upload, bytes.NewReader(upload.data)))
+	holders[0].fault = func(_ *http.Request, _ int64, data []byte) []byte {
+		time.Sleep(time.Duration(len(data)) * 10 * time.Microsecond) // 100 kB/s
+		return data
+	}
+	holders[1].startJob(t, "job", upload, 0)
+	holders[1].requireReceipt(t, "job", upload)
+}
+
 func TestObjectWithoutAnHonestSourceEarnsNoReceipt(t *testing.T) {
 	t.Parallel()
 	holders, upload := startHolders(t), newUpload(1000, 2000)
