@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -21,9 +22,13 @@ func NewRowQuery(key string) protocol.Query {
 
 // FindRow returns the row with key in the newest verified epoch. Its Epoch is 0 if there is none.
 func FindRow(ctx context.Context, c *session.Client, key string) (manifest.Row, error) {
+	return findRowAt(ctx, c, c.Checkpoint(), key)
+}
+
+func findRowAt(ctx context.Context, c *session.Client, base certificate.Checkpoint, key string) (manifest.Row, error) {
 	query := NewRowQuery(key)
 	query.Pinned = true
-	pending := c.PrepareQuery(query, c.Checkpoint(), nil)
+	pending := c.PrepareQuery(query, base, nil)
 	result, err := pending.Local, error(nil)
 	if result == nil {
 		result, err = c.AskPending(ctx, pending)
@@ -101,5 +106,6 @@ func FindTagEpoch(ctx context.Context, c *session.Client, directory, name string
 
 // FindTag is [changeset.FindTag] in the newest verified epoch.
 func FindTag(ctx context.Context, c *session.Client, directory, name string) (_ changeset.Tag, createdEpoch uint64, _ error) {
-	return changeset.FindTag(directory, name, func(key string) (manifest.Row, error) { return FindRow(ctx, c, key) })
+	base := c.Checkpoint() // Rows of different epochs could show a tag without the nearer one that preceded it.
+	return changeset.FindTag(directory, name, func(key string) (manifest.Row, error) { return findRowAt(ctx, c, base, key) })
 }

@@ -155,7 +155,7 @@ func listOperationsAt(ctx context.Context, v *publicationVerifier, path string) 
 // proveChange reports whether path contradicts a prior, the tag or the precondition in the newest verified epoch.
 func (v *publicationVerifier) proveChange(ctx context.Context, path string) (bool, error) {
 	if tag := v.draft.body.Tag; tag != nil && path == tag.Directory {
-		if row, err := listing.FindRow(ctx, v.client, changeset.FormatTagPrefix(path)+tag.Name); err != nil || row.Epoch != 0 {
+		if _, createdEpoch, err := listing.FindTag(ctx, v.client, path, tag.Name); err != nil || createdEpoch != 0 {
 			return err == nil, err
 		}
 	}
