@@ -1,14 +1,12 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/doctor"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
 )
 
 func init() { registerCommand(newDoctorCommand) }
@@ -21,9 +19,7 @@ func newDoctorCommand(global *globalOptions) *cobra.Command {
 		Example: "  mirrormesh doctor --config /etc/mirrormesh/config.toml",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, server *localServer, _ []string) error {
-		results := doctor.RunChecks(command.Context(), server.config, server.key.Public(), func(ctx context.Context) (node.ControlStatus, error) {
-			return doctor.FetchStatus(ctx, server.call)
-		})
+		results := doctor.RunChecks(command.Context(), server.config, server.key.Public(), server.call)
 		failedCount := 0
 		for _, result := range results {
 			if result.Outcome == doctor.Failed {

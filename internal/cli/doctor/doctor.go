@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -50,12 +51,12 @@ func newResult(name string, outcome Outcome, format string, arguments ...any) Re
 	return Result{name, outcome, strings.TrimSpace(fmt.Sprintf(format, arguments...))}
 }
 
-// RunChecks runs every check that can run. fetchStatus asks the running server.
-func RunChecks(ctx context.Context, settings config.Config, serverKey signing.PublicKey, fetchStatus func(context.Context) (node.ControlStatus, error)) []Result {
+// RunChecks runs every check that can run. call asks the running server.
+func RunChecks(ctx context.Context, settings config.Config, serverKey signing.PublicKey, call ControlCall) []Result {
 	results := []Result{checkFiles(settings)}
 	statusContext, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	status, err := fetchStatus(statusContext)
+	status, err := FetchStatus(statusContext, call)
 	if err != nil {
 		return append(results, newResult("server", Failed, "%v. Start it, or read its log.", err))
 	}
@@ -77,7 +78,11 @@ func RunChecks(ctx context.Context, settings config.Config, serverKey signing.Pu
 	if limit := status.DescriptorLimit; limit > 0 && limit < descriptors.MinAdvisedLimit {
 		results = append(results, newResult("open files", Warning, "The server may open %d files, which limits its readers. Raise that to %d, as with LimitNOFILE.", limit, descriptors.FullLimit))
 	}
-	results = append(results, checkPeerAddress(ctx, settings.Peer.Address), checkReachability(status))
+	reachability := checkReachability(status)
+	if reachability.Outcome == Passed {
+		reachability = checkInbound(ctx, call, reachability)
+	}
+	results = append(results, checkPeerAddress(ctx, settings.Peer.Address), reachability)
 	return append(results, checkPublicURL(ctx, settings.Public.URL, serverKey)...)
 }
 
@@ -197,6 +202,19 @@ func dialEachAddress(ctx context.Context, address string) error {
 		_ = connection.Close() // Nothing was sent.
 	}
 	return nil
+}
+
+// checkInbound returns passed if another operator can dial the peer port. Audits also use the links that the server opened.
+func checkInbound(ctx context.Context, call ControlCall, passed Result) Result {
+	ctx, cancel := context.WithTimeout(ctx, 2*checkTimeout) // A peer waits 10 s for a port that drops its packets.
+	defer cancel()
+	var reason string
+	if err := call(ctx, http.MethodGet, node.ControlInboundRoute, &reason); err != nil {
+		return newResult(passed.Name, Warning, "%s The peer port was not tested: %v.", passed.Detail, err)
+	} else if reason != "" {
+		return newResult(passed.Name, Failed, "The peer port is closed from outside: %s.", reason)
+	}
+	return passed
 }
 
 // checkReachability relies on the auditors: a pass means that one reached this server and read from its public URL.

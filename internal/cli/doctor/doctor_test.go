@@ -64,8 +64,9 @@ func TestChecksGradeTheirInput(t *testing.T) {
 
 func TestHistoryConflictFailsACheck(t *testing.T) {
 	for _, historyError := range []string{"", "the archive has two histories"} {
-		results := RunChecks(t.Context(), config.Config{}, signing.PublicKey{}, func(context.Context) (node.ControlStatus, error) {
-			return node.ControlStatus{HistoryError: historyError}, nil
+		results := RunChecks(t.Context(), config.Config{}, signing.PublicKey{}, func(_ context.Context, _, _ string, result any) error {
+			*result.(*node.ControlStatus) = node.ControlStatus{HistoryError: historyError}
+			return nil
 		})
 		hasFailure := slices.ContainsFunc(results, func(result Result) bool {
 			return result.Name == "history" && result.Outcome == Failed && strings.Contains(result.Detail, historyError)

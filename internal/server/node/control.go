@@ -23,6 +23,9 @@ const (
 	ControlReloadRoute = "/control/reload"
 )
 
+// ControlInboundRoute asks other operators to dial the peer address. It returns the reason why none could, or "".
+const ControlInboundRoute = "/control/inbound"
+
 // ControlNonceRoute needs no token. It returns the random string that this process's token is derived from.
 const ControlNonceRoute = "/control/nonce"
 
@@ -103,6 +106,12 @@ func (n *node) registerControlRoutes(routes *http.ServeMux) {
 	}
 	handleRequest("POST "+ControlDiskRoute, prepareDisk)
 	handle("GET "+ControlStatusRoute, n.buildControlStatus)
+	handle("GET "+ControlInboundRoute, func(ctx context.Context, s *Services) (any, error) {
+		if err := s.transport.CheckInbound(ctx, n.config.Peer.Address); err != nil {
+			return err.Error(), nil
+		}
+		return "", nil
+	})
 	handle("POST "+ControlReloadRoute, func(context.Context, *Services) (any, error) { return struct{}{}, n.reload() })
 	handle("GET "+ControlDrainRoute, func(ctx context.Context, s *Services) (any, error) {
 		if n.abandoned.exist() {
