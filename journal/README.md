@@ -258,6 +258,7 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 | [changed-promises](changed-promises.md) | Promises whose wording changed |
 | [safety-review-of-format-4](safety-review-of-format-4.md) | A review of format 4 against liars and wrong clocks |
 | [review-of-disks-and-protocol-changes](review-of-disks-and-protocol-changes.md) | A review of several disks, and of the protocol changes since e4dcea33 |
+| [review-of-the-testers-fixes](review-of-the-testers-fixes.md) | A review of the testers' own fixes |
 | [audit-leads](audit-leads.md) | Leads on audits |
 | [storage-leads](storage-leads.md) | Suspected storage bugs without a script |
 | [operator-leads](operator-leads.md) | Leads on the operator's tools |

@@ -229,6 +229,11 @@ func TestWithheldPageCostsTheCreditOfAllPages(t *testing.T) {
 		dropped := m.withholdPageOfDroppedFile()
 		time.Sleep(time.Hour)
 		m.denyCredit(10*time.Minute, dropped)
+		for _, file := range testFiles()[:170] {
+			if m.isHolder(0, 0, file) {
+				m.t.Errorf("server 0 is an audited holder of id=%s, which only its pages can claim", file.object.ID)
+			}
+		}
 		m.keepState(time.Second, audit.Verified, 0)
 	})
 }
