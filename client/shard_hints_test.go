@@ -88,6 +88,29 @@ func TestFalseShardHintsFailNoRead(t *testing.T) {
 	}
 }
 
+func TestOversizedShardHintsAreNotRequestedAgain(t *testing.T) {
+	t.Parallel()
+	const retryDelay = 5 * time.Second
+	mesh := apitest.Start(t, 4)
+	mesh.Publish(generateFiles("tree", 3000))
+	var hintRequestCount atomic.Int64
+	setFaults(mesh.Servers, rewriteAnswer(func(answer *protocol.Answer) {
+		if answer.ShardHints != nil {
+			hintRequestCount.Add(1)
+			answer.ShardHints = make([]byte, 7<<20)
+		}
+	}))
+	reader := openReader(t, mesh, client.Options{})
+	reader.RefreshHolderMap(t.Context())
+	for index := range 30 { // Each path is in a leaf that the reader lacks.
+		checkRead(t, reader, formatScatteredPath(index), []byte(formatScatteredPath(index)))
+		time.Sleep(retryDelay / 20)
+	}
+	if actual := hintRequestCount.Load(); actual != 1 {
+		t.Errorf("hintRequestCount=%d, expected 1", actual)
+	}
+}
+
 func TestHedgedLookupAsksForNoBytes(t *testing.T) {
 	t.Parallel()
 	mesh := apitest.Start(t, 4)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -48,7 +49,7 @@ func (c *cacheConnections) openNext(client *Client, caches []download.Mirror) {
 		ctx, cancel := context.WithTimeout(ctx, openingTimeout)
 		defer cancel()
 		// The query leaves an idle connection, and shows the scheduler whether the server responds.
-		_, _ = askOneServer(ctx, client, caches[index], protocol.Query{Pinned: true}, openingServiceTime)
+		_, _, _ = askOneServer(ctx, client, caches[index], protocol.Query{Pinned: true}, openingServiceTime)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.openingCount--
@@ -56,9 +57,12 @@ func (c *cacheConnections) openNext(client *Client, caches []download.Mirror) {
 }
 
 // askOneServer returns the unverified answer of mirror, and asks no other. serviceTime is that of [download.Lookup].
-func askOneServer(ctx context.Context, c *Client, mirror download.Mirror, query protocol.Query, serviceTime time.Duration) (answer protocol.Answer, err error) {
+// byteCount includes the bytes of failed responses.
+func askOneServer(ctx context.Context, c *Client, mirror download.Mirror, query protocol.Query, serviceTime time.Duration) (answer protocol.Answer, byteCount int, err error) {
+	var receivedBytes atomic.Int64
 	send := func(ctx context.Context, call *download.Call) (protocol.Answer, error) {
 		data, _, err := c.callQuery(ctx, &Server{URL: mirror.URL, Call: call}, signing.Encode(query), &PendingQuery{query: query})
+		receivedBytes.Add(int64(call.AnswerBytes))
 		if err != nil {
 			return protocol.Answer{}, err
 		}
@@ -68,5 +72,5 @@ func askOneServer(ctx context.Context, c *Client, mirror download.Mirror, query 
 		answer = received
 		return 0
 	})
-	return answer, err
+	return answer, int(receivedBytes.Load()), err
 }

@@ -20,8 +20,9 @@ const (
 	// hintOverheadBytes estimates the memory of a table beside its slots and its path.
 	hintOverheadBytes = 128
 	hintLifetime      = 10 * time.Minute
-	// hintRetryDelay follows a request that has brought no table.
-	hintRetryDelay = 5 * time.Second
+	// hintRetryDelay follows a request that has brought no table, in at most maxEmptyAnswerBytes.
+	hintRetryDelay      = 5 * time.Second
+	maxEmptyAnswerBytes = 1 << 10
 	// hintBuildDuration is how long a server may take to build a table before it counts as late.
 	hintBuildDuration = 5 * time.Second
 )
@@ -37,7 +38,9 @@ type shardHints struct {
 
 type hintTable struct {
 	shardhint.Table
-	expiresAt time.Time
+	// receivedBytes is the size of the responses to its request, which a lying server can pad or cut short.
+	receivedBytes int
+	expiresAt     time.Time
 }
 
 // findLikelyHolders returns the holders of the file at path if c has a hint, which may be wrong. Otherwise it asks for one.
@@ -68,38 +71,39 @@ func (h *shardHints) findTable(firstPath string) (_ shardhint.Table, needsFetch 
 	maps.DeleteFunc(h.tables, func(_ string, table hintTable) bool { return !now.Before(table.expiresAt) })
 	byteCount := 0
 	for path, table := range h.tables {
-		byteCount += len(path) + len(table.Table) + hintOverheadBytes
+		byteCount += len(path) + table.receivedBytes + hintOverheadBytes
 	}
 	h.isFetching = byteCount < maxHintBytes
 	return known.Table, h.isFetching
 }
 
-func (h *shardHints) finishFetch(firstPath string, table shardhint.Table) {
+func (h *shardHints) finishFetch(firstPath string, table hintTable) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	lifetime := hintLifetime
-	if len(table) == 0 {
+	if len(table.Table) == 0 && table.receivedBytes <= maxEmptyAnswerBytes {
 		lifetime = hintRetryDelay
 	}
 	if h.tables == nil {
 		h.tables = map[string]hintTable{}
 	}
-	h.tables[firstPath], h.isFetching = hintTable{table, time.Now().Add(lifetime)}, false
+	table.expiresAt = time.Now().Add(lifetime)
+	h.tables[firstPath], h.isFetching = table, false
 }
 
-// fetchHintTable returns nil after a failure. All readers of a region ask the same cache and no other, so only that builds the table.
-func fetchHintTable(ctx context.Context, c *Client, firstPath string) shardhint.Table {
+// fetchHintTable returns no slots after a failure. All readers of a region ask the same cache and no other, so only that builds the table.
+func fetchHintTable(ctx context.Context, c *Client, firstPath string) hintTable {
 	var source *download.Mirror
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		source = scheduler.FindRelay(time.Now(), sha256.Sum256([]byte(firstPath)), nil)
 	})
 	if source == nil {
-		return nil
+		return hintTable{}
 	}
 	// A server answers a pinned query of epoch 0 however far behind it is.
-	answer, err := askOneServer(ctx, c, *source, protocol.Query{Pinned: true, HintPath: firstPath}, hintBuildDuration)
+	answer, byteCount, err := askOneServer(ctx, c, *source, protocol.Query{Pinned: true, HintPath: firstPath}, hintBuildDuration)
 	if err != nil || len(answer.ShardHints) > shardhint.MaxTableBytes {
-		return nil
+		return hintTable{receivedBytes: byteCount}
 	}
-	return answer.ShardHints
+	return hintTable{Table: answer.ShardHints, receivedBytes: byteCount}
 }

@@ -14,6 +14,8 @@ type Call struct {
 	Mirror *Mirror
 	// The caller sets IsUnconfirmed if the answer lacks the freshness certificate that it asked for.
 	IsUnconfirmed bool
+	// AnswerBytes counts what [Call.Get] has received of a body, also if it has failed.
+	AnswerBytes int
 
 	downloader *Downloader
 	// attempt is nil for a request that the scheduler has not chosen.
@@ -82,6 +84,7 @@ type countedBody struct {
 
 func (b *countedBody) Read(data []byte) (int, error) {
 	count, err := b.body.Read(data)
+	b.call.AnswerBytes += count
 	b.call.updateAttempt(func(now time.Time) { b.call.attempt.RecordBytes(now, int64(count), 0) })
 	return count, err
 }
