@@ -38,6 +38,30 @@ The link stayed at least 95% busy in every row. With a deep buffer the gain is o
 
 The simulated reference load did not change by more than 1% with the longer yield or the rule for late bodies.
 
+## Slow holders look the same
+
+A congested reader lowers no rate and sends no hedge, so it never tests its conclusion at another holder. In 0e6603bd, two slow holders that took turns kept it congested indefinitely.
+Each server now counts once, until its body is on time or 8 others have been late. It then takes four servers to reach a third.
+
+The table has the median of 10 reads a second of 1 MiB, in the scheduler's test fixture, over 60 s. Each near holder sends a response at 1 MB/s, and a distant one needs 124 ms.
+
+| Slow holders | 242c180e | 0e6603bd | Each server counts once |
+|---|---|---|---|
+| 2 or 3 | 124 ms | Up to 21 s, and growing | 124 ms |
+| 4 | 124 ms | Not run | Up to 3.9 s |
+| 7 | 124 ms | Not run | 5.7 to 7.1 s |
+| 7, at 300 KB/s | 22 s | Not run | 24 s |
+
+That costs a part of the gain above. With the 25 ms buffer, in one run each on a busy host, the goodput was 124 MB/s against 137, 83% of the reads were on time against 87%, and the p99 was 5,226 against 3,780.
+
+Three cases remain:
+
+- Four or more slow holders, as in the table. The last row is older than these rules: the reader lowers the capacity of its link when several servers are slow together.
+- Holders that also delay their headers by 50 ms. Three at 300 KB/s kept 256 KiB reads at 942 ms instead of 98, for the minute that a shared delay lasts. Four at 20 KB/s gave a median of 22 s, against 98 ms at 242c180e.
+- Cheats that alternate timely and late bodies count each time. That was not run.
+
+No count of servers can tell these from a full link. An occasional request to a holder that has not been late could. It was not built.
+
 ## Limits
 
 - At 220% of the link for 20 s, the queue was 1 s, small reads waited up to 13 s too, and 4 of 14,233 reads failed. Up to 19% of the bytes came from other regions, probably since those clients never saw an idle link.
