@@ -16,6 +16,7 @@ func TestOnlyASlowStartToAnotherRegionSendsAPieceThroughACache(t *testing.T) {
 		expectedURL  string
 	}{
 		{nil, defaultSegmentBytes, remote, local[0].URL},
+		{nil, 60_000, remote, remote[0].URL},
 		{connectionSet{initialSegmentCount * 60_000}, 60_000, remote, remote[0].URL},
 		{connectionSet{largestWindowBytes}, defaultSegmentBytes, remote, remote[0].URL},
 		{nil, defaultSegmentBytes, slices.Concat(remote, local[1:]), local[1].URL},
