@@ -221,7 +221,7 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 | [exclusion-at-low-bandwidth](exclusion-at-low-bandwidth.md) | Exclusion within 60 s on slow links |
 | [data-set-round-figures](data-set-round-figures.md) | Figures of the data-set changes |
 | [reads-on-separate-machines](reads-on-separate-machines.md) | Why separate machines give a higher p99 |
-| [where-the-time-goes](where-the-time-goes.md) | Where the time of a read goes, on 600 machines |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time of a read goes, on 500 machines |
 | [two-thousand-servers](two-thousand-servers.md) | One server among 2,000 |
 
 ## Checks of the promises

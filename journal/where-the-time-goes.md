@@ -1,4 +1,4 @@
-# Where the time of a read goes, on 600 machines
+# Where the time of a read goes, on 500 machines
 
 A model did this work. Pairs are p50; p99 in ms.
 
@@ -62,3 +62,54 @@ Its reader uses less than half of the CPU time, and that is what a starved machi
 
 Do the changes for a congested reader and the lower CPU time of a read end the collapse on 400 servers? One host can imitate a slow link, but not a starved virtual machine behind a tunnel.
 The second run also records the promises during the loss of the fastest tenth, which the first one dropped.
+
+## Second table: commit 4588a68d
+
+The same sizes, on new machines. It adds [the congested reader](congested-reader.md) and [less work at a client's start](cpu-under-the-reference-load.md). No answer was wrong, and the checker found no violation in the recorded run.
+A reader machine is *starved* if its host withheld a fifth of its CPU time. That was 33 to 46% of them, and not the same ones in each run.
+
+| Run, in this order | Warm | Without starved readers | Failed | One-shot | Plain |
+|---|---|---|---|---|---|
+| Limit | 22; 114 | | 0 | 62; 155 | 42; 133 |
+| 60 s from empty caches, seed 9301 | **49; 2,299** | 40; 610 | **1** of 797,042 | 118; 1,161 | 206; 2,285 |
+| The peer, the same seed, 45 s | 167; 2,217 | 176; 1,405 | 7 of 597,246 | 345; 3,404 | 348; 3,339 |
+| Seed 9302, recorded, 45 s, the fastest tenth paused from 30 s | **59; 10,244** | 44; 722 | **98** | 156; 2,169 | 214; 3,434 |
+| Seed 9303, 45 s, with a window of at least 4 MiB instead of 1.5 | **53; 2,473** | 42; 593 | **6** | 133; 1,532 | 215; 3,504 |
+
+A program of 40 MB was copied to the readers during the last part of the peer's run. Its p99 was 2,276 in the first 30 s and 2,098 afterwards.
+
+| Phase, s | Half of the machines | 90% | Last | Up to 90%: user, kernel, stolen, disk, idle | Why the last was last |
+|---|---|---|---|---|---|
+| Write the ledger and objects (equipment) | 40.6 | 53.0 | 148.3 | 59, 32, 2, 1, 7% | More work: a fast server in `oc`. 18% stolen |
+| Start | 2.3 | 2.6 | 40.1 | 16, 18, 10, 1, 55% | More work: 116 Sybils on one machine |
+| Become verified, from the last start | 0 | 0 | 14.0 | | Waiting for audits |
+
+| During the reads of seed 9301 | User | Kernel | Stolen | Disk | Idle | Link use | The program, % of a core | The peer: busy; its reader |
+|---|---|---|---|---|---|---|---|---|
+| Readers | 7% | 21% | 19% | 0% | 53% | | 55 | 43%; 27% of a core |
+| Servers at 2,000 Mbit/s | 9% | 24% | 16% | 0% | 51% | 61% | 40 | 38% |
+| At 500 | 11% | 21% | 11% | 0% | 56% | 46% | 13 | 34% |
+| At 50 | 4% | 5% | 6% | 0% | 85% | 4% | 4 | 17% |
+
+| Warm reads of seed 9301, mean ms | Lookup | Reader's window | Offline | Cheat | Busy server | Set-up and round trip | Other region | Cache's fetch | Queue and transfer | Process |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 29 | 1 | 0 | 0 | 1 | 19 | 4 | 1 | 12 | 1 |
+| Slowest 1%, up to 256 KiB | 427 | **3,420** | 18 | 24 | 23 | 166 | 5 | 3 | 22 | 6 |
+| Slowest 1%, 256 KiB to 4 MiB | 459 | **2,894** | 26 | 25 | 156 | 221 | 28 | 2 | 248 | 7 |
+
+**Why the last reads were last: slower machines, on which the client waits for itself.** Six readers with 6.5% of the reads had 71% of the slowest 1%, and lost 23 to 57% of their CPU time.
+In seed 9302, five readers that lost 56 to 64% had 99% of them, and 97 of the 98 failures. Their requests took about 0.2 s, after 12 s in the admission window.
+One-shot readers, which have no backlog, had a lower p99 than warm ones in all three runs.
+
+**The loss of the fastest tenth** is hidden by those readers. On the half of the readers that were fastest before it, the p99 rose from 432 in the 20 s before to 1,024 in the 10 s after, or 2.4 times.
+One read that began after the loss failed. The three runs started 153 to 411 repairs each, nearly all for shards below four holders.
+
+## What stands in the way
+
+- **The machines.** A starved reader cannot meet 500 ms with any protocol: the peer's p99 moved from 1,285 to 2,217 between two sets of machines. Two such readers of 93 decide the p99.
+  An older commit had 911 on 766 machines with 140 MB/s for each reader, against 160 here. Its stolen time was not measured, so a regression since then is neither shown nor ruled out.
+- **The admission window on a starved reader.** A window of 1.5 MiB carries 8 MB/s when a request takes 0.2 s, and each client needs 17. That delay comes from the host, so sending less does not remove it.
+  A window of 4 MiB gave a result between the other two, with the window still the largest cause. One run with another seed shows nothing, so it was not kept.
+  Without the congestion rules such machines collapsed, as in the first table. Not tried: a window that grows while the goodput does, and admitting small reads outside it.
+- **CPU time.** The reader uses twice the peer's, and kernel time, which includes the tunnels, is three times its user time. [The profile is flat](cpu-under-the-reference-load.md).
+- **On healthy readers** the p99 is 593 to 722, which is 0.43 of the peer's for the same seed and five times the limit. That selects machines after the run, so it is a diagnosis and not the target's figure.
