@@ -76,7 +76,7 @@ A reader machine is *starved* if its host withheld a fifth of its CPU time. That
 | Seed 9302, recorded, 45 s, the fastest tenth paused from 30 s | **59; 10,244** | 44; 722 | **98** | 156; 2,169 | 214; 3,434 |
 | Seed 9303, 45 s, with a window of at least 4 MiB instead of 1.5 | **53; 2,473** | 42; 593 | **6** | 133; 1,532 | 215; 3,504 |
 
-A program of 40 MB was copied to the readers during the last part of the peer's run. Its p99 was 2,276 in the first 30 s and 2,098 afterwards.
+A program of 40 MB was copied to the readers from second 17 of the peer's run, by mistake, and may have raised its p99. That was already 2,296 in the first 10 s.
 
 | Phase, s | Half of the machines | 90% | Last | Up to 90%: user, kernel, stolen, disk, idle | Why the last was last |
 |---|---|---|---|---|---|
