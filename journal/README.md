@@ -223,6 +223,7 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 | [reads-on-separate-machines](reads-on-separate-machines.md) | Why separate machines give a higher p99 |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time of a read goes, on 500 machines |
 | [two-thousand-servers](two-thousand-servers.md) | One server among 2,000 |
+| [figures-of-9d1407e5](figures-of-9d1407e5.md) | The figures of 9d1407e5, against 242c180e |
 
 ## Checks of the promises
 
