@@ -54,3 +54,13 @@ The product's own part, from the pieces of the slow reads on undisturbed machine
 
 - All Sybils of one machine had the same ports, so running Sybils had never worked across machines.
 - That machine's failure did not reach the others, and each later barrier waited for it again. The first attempt cost 10 minutes and measured nothing.
+
+## The question for 150 servers
+
+At [400 servers](where-the-time-goes.md), a few reader machines that lost half of their CPU time decided the p99. Each carried 160 MB/s for nine clients, through a tunnel.
+One host has no stolen time of that kind, so it cannot answer these:
+
+1. Does the p99 follow the load of a reader machine? The same mesh and seed run with 40 and with 80 of them.
+2. Does a new admission window help the starved ones? Old and new clients alternate on the same machines.
+
+A quarter of the network is the smallest with two fast servers in each region. The answers decide the equipment of the run at full size.
