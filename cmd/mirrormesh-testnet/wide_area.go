@@ -87,17 +87,22 @@ func newNamespacesCommand() *cobra.Command {
 	}
 	var options widearea.Options
 	completeOptions := addMeshFlags(command.Flags(), &options)
-	mtu := command.Flags().Int("mtu", 1500, "largest packet in bytes")
+	var emulation widearea.Emulation
+	command.Flags().IntVar(&emulation.MTU, "mtu", 1500, "largest packet in bytes")
+	command.Flags().StringVar(&emulation.SlowRegion, "slow-region", "", "apply the other --slow flags to the reader machines of this `REGION`")
+	command.Flags().IntVar(&emulation.SlowLinkMbit, "slow-mbit", 0, "their link in Mbit/s, instead of 4000")
+	command.Flags().DurationVar(&emulation.BufferDuration, "slow-buffer", 0, "the time that their link's buffer holds, instead of 25ms")
+	command.Flags().DurationVar(&emulation.MaxStall, "slow-stall", 0, "release their packets in bursts, at random intervals of up to this time")
 	meshDirectory := command.Flags().String("transfer-machines", "", "add the machines that transfer needs, and link to every namespace in this `DIRECTORY`")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if err := completeOptions(); err != nil {
 			return err
 		}
 		machines, err := options.PlanMachines(options.Topology)
-		if err != nil {
+		if err := cmp.Or(err, emulation.Validate()); err != nil {
 			return usageError{err}
 		}
-		return widearea.RunInNamespaces(command.Context(), machines, *mtu, *meshDirectory, arguments, command.OutOrStdout(), command.ErrOrStderr())
+		return widearea.RunInNamespaces(command.Context(), machines, emulation, *meshDirectory, arguments, command.OutOrStdout(), command.ErrOrStderr())
 	}
 	return command
 }

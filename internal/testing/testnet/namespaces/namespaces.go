@@ -24,6 +24,7 @@ type Machine struct {
 	Address netip.Addr
 	// LinkMbit is 0 for a link without a limit.
 	RegionIndex, LinkMbit int
+	Impairment            Impairment
 }
 
 // Run runs the result of newCommand on each machine, and returns when all have ended. The first
@@ -80,7 +81,8 @@ func planForwarders(machines []Machine) (map[netip.Addr]*attachment, []*forwarde
 	}
 	for index, machine := range machines {
 		owner := forwarders[index%len(forwarders)]
-		attachments[machine.Address] = &attachment{Machine: machine, forwarder: owner, uplink: link{rateMbit: machine.LinkMbit}, downlink: link{rateMbit: machine.LinkMbit}}
+		idleLink := link{Impairment: machine.Impairment, rateMbit: machine.LinkMbit}
+		attachments[machine.Address] = &attachment{Machine: machine, forwarder: owner, uplink: idleLink, downlink: idleLink}
 		owner.sources = append(owner.sources, attachments[machine.Address])
 	}
 	return attachments, forwarders

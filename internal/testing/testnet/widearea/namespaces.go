@@ -1,6 +1,7 @@
 package widearea
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,12 +24,32 @@ const (
 	linkMbitPerCore = 1000
 )
 
+// Emulation configures the links of [RunInNamespaces].
+type Emulation struct {
+	MTU int
+	// The reader machines of SlowRegion, which may be empty, get a link of SlowLinkMbit, unless that is 0, with Impairment.
+	SlowRegion   string
+	SlowLinkMbit int
+	namespaces.Impairment
+}
+
+// Validate checks that every parameter is in its range and has an effect.
+func (e Emulation) Validate() error {
+	switch {
+	case e.SlowLinkMbit < 0 || e.BufferDuration < 0 || e.MaxStall < 0:
+		return fmt.Errorf("slow-mbit=%d, slow-buffer=%v and slow-stall=%v must not be negative", e.SlowLinkMbit, e.BufferDuration, e.MaxStall)
+	case e != Emulation{MTU: e.MTU} && !slices.Contains(testnet.RegionNames[:], e.SlowRegion):
+		return fmt.Errorf("slow-region=%q must be one of %v", e.SlowRegion, testnet.RegionNames)
+	}
+	return nil
+}
+
 // RunInNamespaces runs arguments once for each of machines, in network namespaces with their links and
 // round trips. The variables HOSTS and HOST hold the addresses of all machines and of the own one.
 //
 // If meshDirectory is not empty, the machines of [listTransferMachines] run arguments too, but are not in
 // HOSTS. Each machine then gets a symbolic link to its /proc directory, at [formatProcessPath].
-func RunInNamespaces(ctx context.Context, machines []Machine, mtu int, meshDirectory string, arguments []string, stdout, stderr io.Writer) error {
+func RunInNamespaces(ctx context.Context, machines []Machine, emulation Emulation, meshDirectory string, arguments []string, stdout, stderr io.Writer) error {
 	var emulated []namespaces.Machine
 	var hosts []string
 	for index, machine := range machines {
@@ -41,6 +62,9 @@ func RunInNamespaces(ctx context.Context, machines []Machine, mtu int, meshDirec
 				next.LinkMbit = linkMbit
 			}
 		}
+		if machine.Role == roleReader && machine.Region == emulation.SlowRegion {
+			next.LinkMbit, next.Impairment = cmp.Or(emulation.SlowLinkMbit, next.LinkMbit), emulation.Impairment
+		}
 		emulated, hosts = append(emulated, next), append(hosts, next.Address.String())
 	}
 	names := slices.Clone(hosts)
@@ -49,7 +73,7 @@ func RunInNamespaces(ctx context.Context, machines []Machine, mtu int, meshDirec
 			emulated, names = append(emulated, machine.Machine), append(names, machine.name)
 		}
 	}
-	statistics, err := namespaces.Run(ctx, emulated, mtu, func(ctx context.Context, index int) *exec.Cmd {
+	statistics, err := namespaces.Run(ctx, emulated, emulation.MTU, func(ctx context.Context, index int) *exec.Cmd {
 		command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 		if meshDirectory != "" {
 			command.Err = errors.Join(command.Err, linkCurrentThread(formatProcessPath(meshDirectory, names[index])))
