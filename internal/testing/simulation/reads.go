@@ -39,6 +39,8 @@ type readWorld struct {
 	sentBytes int64
 	// segmentBytes is the size of a TCP segment.
 	segmentBytes int
+	// hintTableCount is the number of subtrees for which a reader fetches shard hints.
+	hintTableCount int
 	// onRead, if set, takes each finished read with its requests.
 	onRead func(readRecord, content.Object, []scheduling.RequestTrace)
 	// holders caches the ranking of each shard.
@@ -58,7 +60,7 @@ type mirrorPlan struct{ region, linkMbit int }
 
 // newReadWorld groups each mirrorsPerOperator consecutive plans under one operator.
 func newReadWorld(seed uint64, plans []mirrorPlan, mirrorsPerOperator int) *readWorld {
-	w := &readWorld{random: rand.New(rand.NewPCG(seed, 1)), policy: membership.DefaultPolicy(), byURL: map[string]*readMirror{}, segmentBytes: 60_000}
+	w := &readWorld{random: rand.New(rand.NewPCG(seed, 1)), policy: membership.DefaultPolicy(), byURL: map[string]*readMirror{}, segmentBytes: 60_000, hintTableCount: 1}
 	w.holders = map[uint32][]scheduling.Mirror{}
 	w.readerRandom = rand.New(rand.NewPCG(seed, 3))
 	members := membershiptest.NewCustom(len(plans)/mirrorsPerOperator, len(plans), w.policy, func(founding *membership.Founding) {

@@ -20,9 +20,8 @@ const (
 	payloadShare = 0.92
 	// readerBufferTime is how long bytes may wait before a reader's link until their sender slows down.
 	readerBufferTime = 50 * time.Millisecond
-	// These have the values of the real relays.
-	maxRelayFetchBytes = 256 << 10
-	maxRelayWait       = 20 * time.Millisecond
+	// maxRelayWait has the value of the real relays.
+	maxRelayWait = 20 * time.Millisecond
 )
 
 var errSimulated = errors.New("simulated failure")
@@ -162,14 +161,14 @@ func (m *readMirror) holdsObject(id content.ID) bool {
 }
 
 // offersRelay reports whether the answer to a lookup of object is followed by its bytes.
-func (m *readMirror) offersRelay(object content.Object) bool {
+func (m *readMirror) offersRelay(object content.Object, isFirstRead bool) bool {
 	now := m.world.getTime()
 	if object.Size > scheduling.PieceSize {
 		return false
 	}
 	isPopular := m.demand.RecordRead(now, scheduling.PieceRead{Object: object.ID, ByteCount: object.Size, Region: m.Region}, m.LinkMbit) > 0
 	_, isAdmitted := m.queue.Admit(now, pacing.Response{SizeBytes: object.Size}, maxRelayWait)
-	return isAdmitted && (isPopular || object.Size <= maxRelayFetchBytes || m.cache.Contains(cacheKey{id: object.ID}) || m.holdsObject(object.ID))
+	return isAdmitted && (isPopular || isFirstRead || m.cache.Contains(cacheKey{id: object.ID}) || m.holdsObject(object.ID))
 }
 
 func (m *readMirror) sendBody(request *readRequest) {

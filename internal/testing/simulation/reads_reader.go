@@ -13,12 +13,14 @@ import (
 	scheduling "github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
-// These have the values of package download, which reader stands in for.
+// These have the values of packages download and session, which reader stands in for.
 const (
 	readParallelism  = 32
 	readStallTimeout = 10 * time.Second
 	readBusyTimeout  = 3 * time.Second
 	lookupBytes      = 4 << 10
+	maxOpeningCount  = 2
+	openingTimeout   = 1500 * time.Millisecond
 )
 
 // The TCP window of a connection starts at initialSegmentCount segments, and grows with its responses up to maxWindowBytes.
@@ -42,6 +44,9 @@ type reader struct {
 	*readerLink
 	// idleWindows holds the TCP windows of the idle connections, in ascending order.
 	idleWindows map[*readMirror][]int64
+	// lookupCount sets the share of the shard hints that it has. It has yet to contact uncontactedCaches, and is contacting openingCount.
+	lookupCount, openingCount int
+	uncontactedCaches         []scheduling.Mirror
 }
 
 func (w *readWorld) newReader(region, linkMbit int) *reader {
@@ -76,8 +81,13 @@ func (r *reader) readFile(object content.Object, lookupMirrors []scheduling.Mirr
 		return
 	}
 	lookupTask := task
-	if relay := r.scheduler.FindRelay(w.getTime(), object.ID, w.listHolders(object)); relay != nil && !isOneShot {
+	var likelyHolders []scheduling.Mirror
+	if r.lookupCount++; w.readerRandom.Float64() > math.Exp(-float64(r.lookupCount)/float64(w.hintTableCount)) {
+		likelyHolders = w.listHolders(object)
+	}
+	if relay := r.scheduler.FindRelay(w.getTime(), object.ID, likelyHolders); relay != nil && !isOneShot {
 		lookupTask.PreferredURL, lookupMirrors = relay.URL, append([]scheduling.Mirror{*relay}, lookupMirrors...)
+		contactNextCache(r)
 	}
 	lookupTask.MayRelay = true
 	var lookup *readJob
@@ -93,10 +103,27 @@ func (r *reader) readFile(object content.Object, lookupMirrors []scheduling.Mirr
 		} else if count := source.demand.RecordRead(w.getTime(), scheduling.NewLookupRead(object, source.Region), source.LinkMbit); count > 0 {
 			r.scheduler.SetCopyCount(w.getTime(), object.ID, count)
 		}
-		if lookup.source.offersRelay(object) {
+		if lookup.source.offersRelay(object, isOneShot) {
 			task.PreferredURL = lookup.source.URL
 		}
 		r.readPieces(task, object, finish)
+	})
+}
+
+// contactNextCache opens a connection to one further cache of the region of r, as package session does.
+func contactNextCache(r *reader) {
+	if len(r.uncontactedCaches) == 0 || r.openingCount == maxOpeningCount {
+		return
+	}
+	target := r.uncontactedCaches[:1]
+	r.uncontactedCaches = r.uncontactedCaches[1:]
+	r.openingCount++
+	job := r.startJob(scheduling.Task{ServiceTime: time.Millisecond}, target, func(bool) { r.openingCount-- })
+	r.world.runAfter(openingTimeout, func() {
+		if !job.isClosed {
+			job.close()
+			r.openingCount--
+		}
 	})
 }
 
@@ -269,7 +296,7 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 			}
 		})
 	}
-	request.watchStall()
+	request.watchStall(0)
 }
 
 // computeWindowTime returns when slow start lets the granted bytes leave.
@@ -278,13 +305,18 @@ func (q *readRequest) computeWindowTime() time.Duration {
 	return q.firstGrantAt + time.Duration(float64(q.roundTrip)*math.Log2(1+float64(q.sentBytes)/float64(q.windowBytes)))
 }
 
-func (q *readRequest) watchStall() {
+// watchStall checks every second, since a pending event keeps the whole read in memory.
+func (q *readRequest) watchStall(idleTime time.Duration) {
 	receivedBytes := q.receivedBytes
-	q.job.reader.world.runAfter(readStallTimeout, func() {
-		if q.receivedBytes == receivedBytes || q.isClosed {
+	q.job.reader.world.runAfter(time.Second, func() {
+		switch {
+		case q.isClosed:
+		case q.receivedBytes > receivedBytes:
+			q.watchStall(0)
+		case idleTime+time.Second < readStallTimeout:
+			q.watchStall(idleTime + time.Second)
+		default:
 			q.finish(scheduling.TimedOut)
-		} else {
-			q.watchStall()
 		}
 	})
 }

@@ -4,6 +4,7 @@ package simulation
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -42,6 +43,7 @@ func newReferenceLoad(seed uint64, operatorCount int, zipfExponent float64, dura
 	l.pageCount = 6 * len(l.mirrors)
 	l.drawFile = l.newFileDraw(200*len(l.mirrors), zipfExponent)
 	for region, count := range testnet.Apportion(2*len(l.mirrors), testnet.ReaderPercents, nil) {
+		caches := l.caches[testnet.RegionNames[region]]
 		for index := range count {
 			warm := l.newReader(region, referenceReaderMbit)
 			if index%readersPerMachine > 0 {
@@ -49,9 +51,10 @@ func newReferenceLoad(seed uint64, operatorCount int, zipfExponent float64, dura
 			}
 			warm.scheduler.SetCaches(l.caches)
 			warm.measureDistances()
+			warm.uncontactedCaches = slices.Clone(caches)
+			l.readerRandom.Shuffle(len(caches), reflect.Swapper(warm.uncontactedCaches))
 			l.readers = append(l.readers, warm)
 		}
-		caches := l.caches[testnet.RegionNames[region]]
 		l.seeds = append(l.seeds, caches[:min(8, len(caches))]...)
 	}
 	order, offlineCount := l.random.Perm(len(l.mirrors)), len(l.mirrors)/10
