@@ -166,13 +166,9 @@ func (s *Service) describeServer(now time.Time) attestation.Statement {
 	if s.config.Budget != nil {
 		statement.Budget = s.config.Budget()
 	}
-	if s.config.ShardFlags != nil {
-		statement.ShardFlags = s.config.ShardFlags()
-	}
-	if s.config.Repairs != nil {
-		repairs := s.config.Repairs()
-		statement.Repairs = slices.Clone(repairs[:min(len(repairs), attestation.MaxRepairCount)])
-	}
+	statement.ShardFlags = s.Repairer.MarkRefusedShards(s.config.Holdings.ShardFlags())
+	repairs := s.Repairer.Repairs()
+	statement.Repairs = slices.Clone(repairs[:min(len(repairs), attestation.MaxRepairCount)])
 	return statement
 }
 

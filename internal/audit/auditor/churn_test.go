@@ -43,7 +43,7 @@ var violationCheats = []violationCheat{
 		id := gossip.ReportID{Rank: uint64(elapsed)}
 		for _, victim := range m.drawVictims(server, 16.0/272) {
 			victim.config.Monitor.ReportInvalidMessage(server.service.key, signing.Encode(id), errors.New("invalid report"))
-			victim.ReferReport(server.service.key, id)
+			victim.inbox.ReferReport(server.service.key, id)
 		}
 	}},
 	{"flood", func(m *testMesh, server *testServer, _ time.Duration) {

@@ -78,8 +78,19 @@ type Gossip interface {
 	OnLoss(callback func(challenge.Loss))
 }
 
-// Holdings is the local disk. Inventory, IsFull and IsDraining do not block.
+// Repairer fetches the files that this server lacks. Only FetchObject blocks.
+type Repairer interface {
+	// FetchObject stores a live object from its holders.
+	FetchObject(ctx context.Context, object content.Object) error
+	// Repairs returns the repairs in progress.
+	Repairs() []attestation.Repair
+	MarkRefusedShards(flags attestation.ShardFlags) attestation.ShardFlags
+}
+
+// Holdings is the local disk. Inventory, ShardFlags, IsFull and IsDraining do not block.
 type Holdings interface {
+	// ShardFlags is called after Inventory, so it covers that claim.
+	ShardFlags() attestation.ShardFlags
 	Inventory() attestation.Inventory
 	// ProveChunk proves any object whose bytes are on disk. If it finds a claimed one damaged or
 	// absent, Inventory no longer covers that object when it returns.
@@ -101,13 +112,12 @@ type Config struct {
 	Network                transport.Network
 	Gossip                 Gossip
 	Holdings               Holdings
+	Inbox                  *Inbox
 	// Monitor receives invalid challenges, and says which servers fail for what they sent.
 	Monitor *violation.Monitor
 	// ReadPublic reads and verifies one span from a mirror, as download.Downloader.Probe does.
 	ReadPublic func(ctx context.Context, mirror download.Mirror, query download.ObjectQuery, isPlain bool) error
 
-	// FetchObject stores a live object from its holders.
-	FetchObject func(ctx context.Context, object content.Object) error
 	// FindNewerEntry returns the entry of record in a certified epoch that Ledger lacks. It may ask peers, and may be nil.
 	FindNewerEntry func(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool)
 	// FetchProvenEpoch returns the newest epoch whose certificate is known after a request to peer. It may be nil.
@@ -118,19 +128,15 @@ type Config struct {
 	Ready <-chan struct{}
 	// IsLedgerFull reports, without blocking, whether new epochs wait for disk space. It may be nil.
 	IsLedgerFull func() bool
-	// Repairs returns the repairs in progress, without blocking.
-	Repairs func() []attestation.Repair
 	// Budget does not block, and may be nil.
-	Budget func() attestation.Budget
-	// ShardFlags does not block, and may be nil. It is called after Holdings.Inventory, so it covers that claim.
-	ShardFlags func() attestation.ShardFlags
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	Budget  func() attestation.Budget
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 func (c *Config) validate() error {
-	if c.Ledger == nil || c.Network == nil || c.Gossip == nil || c.Holdings == nil || c.Monitor == nil || c.ReadPublic == nil {
-		return errors.New("Ledger, Network, Gossip, Holdings, Monitor and ReadPublic are required")
+	if c.Ledger == nil || c.Network == nil || c.Gossip == nil || c.Holdings == nil || c.Inbox == nil || c.Monitor == nil || c.ReadPublic == nil {
+		return errors.New("Ledger, Network, Gossip, Holdings, Inbox, Monitor and ReadPublic are required")
 	}
 	addresses := attestation.Statement{PublicURL: c.PublicURL, PeerAddress: c.PeerAddress}
 	return errors.Join(c.Policy.Validate(), addresses.Validate())

@@ -234,7 +234,7 @@ func (h *fakeHoldings) Scrub(context.Context) error {
 	return nil
 }
 
-func (h *fakeHoldings) fetchObject(_ context.Context, object content.Object) error {
+func (h *fakeHoldings) FetchObject(_ context.Context, object content.Object) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if !h.fetches {
@@ -248,7 +248,7 @@ func findTestFile(id content.ID) testFile {
 	return testFiles()[slices.IndexFunc(testFiles(), func(file testFile) bool { return file.object.ID == id })]
 }
 
-func (h *fakeHoldings) listRepairs() []attestation.Repair {
+func (h *fakeHoldings) Repairs() []attestation.Repair {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.repairs
@@ -256,6 +256,12 @@ func (h *fakeHoldings) listRepairs() []attestation.Repair {
 
 func (*fakeHoldings) IsFull() bool     { return false }
 func (*fakeHoldings) IsDraining() bool { return false }
+
+func (*fakeHoldings) ShardFlags() attestation.ShardFlags { return attestation.ShardFlags{} }
+
+func (*fakeHoldings) MarkRefusedShards(flags attestation.ShardFlags) attestation.ShardFlags {
+	return flags
+}
 
 // fakeGossip delivers an urgent attestation after 200 ms, and any other after up to 12 s.
 type fakeGossip struct {

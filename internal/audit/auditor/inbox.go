@@ -123,10 +123,19 @@ func (i *inbox[T]) take() (taken T) {
 	return taken
 }
 
+// Inbox receives notifications for one [Service]. The services that send them are built before it.
+type Inbox struct{ inbox[events] }
+
+// NewInbox returns an empty inbox.
+func NewInbox() *Inbox { return &Inbox{inbox[events]{wake: make(chan struct{}, 1)}} }
+
+// NotifyChange makes the service read the inventory and the repairs now, instead of at the next tick.
+func (i *Inbox) NotifyChange() { i.wakeLoop() }
+
 // ReportWrongBytes tells the service that server sent it bytes of object, at or after offset, that
 // failed verification. It challenges that group at the next tick. It does not block.
-func (s *Service) ReportWrongBytes(server signing.PublicKey, object content.Object, offset int64) {
-	s.inbox.addForNextTick(func(queued *events) {
+func (i *Inbox) ReportWrongBytes(server signing.PublicKey, object content.Object, offset int64) {
+	i.addForNextTick(func(queued *events) {
 		if len(queued.suspicions) < maxQueuedSuspicionCount {
 			queued.suspicions = append(queued.suspicions, suspicion{server, object, offset})
 		}

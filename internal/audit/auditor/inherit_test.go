@@ -54,7 +54,7 @@ func TestReferralCountsOnlyWhatTheAuditorFetchesAndIsRateLimited(t *testing.T) {
 		m.keepState(time.Minute, audit.Verified, 0)
 		accused.gossip.servesInvalidReports.Store(true)
 		for rank := range uint64(3) {
-			referrer.ReferReport(accused.service.key, gossip.ReportID{Rank: rank})
+			referrer.inbox.ReferReport(accused.service.key, gossip.ReportID{Rank: rank})
 		}
 		m.waitForState(45*time.Second, audit.Unverified, 0)
 		m.requireCause(m.listRunning(), audit.CauseMisconduct, 0)

@@ -91,7 +91,7 @@ func TestWrongBytesLeadToChallengeAndEvidence(t *testing.T) {
 		cheat, file := m.servers[0], testFiles()[1]
 		cheat.holdings.edit(func(h *fakeHoldings) { h.isSilent = true; h.deleteFiles([]testFile{file}) })
 		answerAbsentFiles(cheat, func(answer *challenge.Answer) { answer.Proof = nil })
-		m.servers[1].service.ReportWrongBytes(cheat.service.key, file.object, 2*content.GroupSize)
+		m.servers[1].service.inbox.ReportWrongBytes(cheat.service.key, file.object, 2*content.GroupSize)
 		m.waitForState(2*time.Second, audit.Excluded, 0)
 	})
 }

@@ -126,12 +126,12 @@ func (m *testMesh) startServer(index int, configure ...func(*testServer)) *testS
 	server.service, err = New(Config{
 		ArchiveID: m.archive.ID, Key: key, Policy: m.archive.Genesis.Policy, PublicURL: fmt.Sprintf("http://server-%d.invalid", index),
 		Ledger: server.holdings.ledger, Network: server.node, Gossip: server.gossip, Holdings: server.holdings,
-		Monitor: violation.NewMonitor(m.archive.Genesis.Policy), ReadPublic: server.readPublic, Repairs: server.holdings.listRepairs,
-		DataDirectory: server.dataDirectory, FetchObject: server.holdings.fetchObject,
+		Monitor: violation.NewMonitor(m.archive.Genesis.Policy), ReadPublic: server.readPublic, Inbox: NewInbox(), DataDirectory: server.dataDirectory,
 	})
 	if err != nil {
 		m.t.Fatal(err)
 	}
+	server.service.Repairer = server.holdings
 	for _, apply := range configure {
 		apply(server)
 	}
@@ -357,11 +357,12 @@ func newIdleServer(t testing.TB) *testServer {
 	server.service, err = New(Config{
 		ArchiveID: archive.ID, Key: archive.ServerKeys[0], Policy: archive.Genesis.Policy, Ledger: holdings.ledger,
 		Network: network.Join(archive.ServerKeys[0].Public()), Gossip: new(fakeGossip), Holdings: holdings, ReadPublic: server.readPublic,
-		Monitor: violation.NewMonitor(archive.Genesis.Policy),
+		Inbox: NewInbox(), Monitor: violation.NewMonitor(archive.Genesis.Policy),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+	server.service.Repairer = holdings
 	server.service.canSign.Store(true)
 	return server
 }

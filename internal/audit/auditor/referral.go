@@ -17,8 +17,8 @@ type reportReferral struct {
 }
 
 // ReferReport asks the auditors of server to fetch the invalid report id from it. It does not block.
-func (s *Service) ReferReport(server signing.PublicKey, id gossip.ReportID) {
-	s.inbox.addForNextTick(func(queued *events) {
+func (i *Inbox) ReferReport(server signing.PublicKey, id gossip.ReportID) {
+	i.addForNextTick(func(queued *events) {
 		if len(queued.referrals) < maxReferralCount {
 			queued.referrals = append(queued.referrals, reportReferral{server, id})
 		}

@@ -24,7 +24,9 @@ import (
 
 // Service runs one server's attestations and audits. Its methods are safe for concurrent use.
 type Service struct {
-	Pages PageServer
+	// Repairer must be set before Run. It is no part of Config because it reads this service's snapshots.
+	Repairer Repairer
+	Pages    PageServer
 
 	config      Config
 	key         signing.PublicKey
@@ -37,7 +39,7 @@ type Service struct {
 	view        atomic.Pointer[view]
 	blocked     atomic.Pointer[blocklist.List]
 	deliveries  *delivery.Log
-	inbox       inbox[events]
+	inbox       *Inbox
 	gossipInbox inbox[gossipEvents]
 	limits      *limits
 	superseded  chan struct{}
@@ -67,7 +69,7 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("configure audits: %w", err)
 	}
 	s := &Service{
-		config: config, key: config.Key.Public(), incarnation: signing.NewIncarnation(),
+		config: config, inbox: config.Inbox, key: config.Key.Public(), incarnation: signing.NewIncarnation(),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), tick: config.Policy.AttestationMinInterval / 10,
 		deliveries: delivery.NewLog(audit.ComputeTrialPeriod(&config.Policy)),
 		limits:     newLimits(config.Policy), superseded: make(chan struct{}),
@@ -86,7 +88,6 @@ func New(config Config) (*Service, error) {
 	if err := s.unverified.load(config.DataDirectory, s.tracker.tracker); err != nil {
 		s.logger.Warn("ignoring the stored durations of unverified servers", "file", unverifiedFileName, "error", err)
 	}
-	s.inbox.wake = make(chan struct{}, 1)
 	s.subscribeToGossip()
 	s.view.Store(&view{snapshot: new(audit.Snapshot), changed: make(chan struct{})})
 	s.updateSnapshot()
@@ -123,12 +124,6 @@ func (s *Service) IsAuditor(key signing.PublicKey) bool {
 
 // Deliveries returns the log in which every route records the file bytes that it sends.
 func (s *Service) Deliveries() *delivery.Log { return s.deliveries }
-
-// NotifyRepairs makes the service look at Config.Repairs now, instead of at the next tick.
-func (s *Service) NotifyRepairs() { s.inbox.wakeLoop() }
-
-// NotifyInventory makes the service look at the inventory now, instead of at the next tick.
-func (s *Service) NotifyInventory() { s.inbox.wakeLoop() }
 
 // Run attests and audits until ctx ends. Call it once.
 func (s *Service) Run(ctx context.Context) error {

@@ -42,7 +42,7 @@ func (s *Service) recordMajorityVerdicts(snapshot *audit.Snapshot) {
 // fetchRequiredFiles fetches the files for whose absence several auditors fail this server. Nothing
 // else ends that failure while a file is live.
 func (s *Service) fetchRequiredFiles(ctx context.Context, own *audit.ServerStatus, now time.Time) {
-	if s.config.FetchObject == nil || s.isFetching.Load() || now.Sub(s.fetchedAt) < s.config.Policy.AttestationMinInterval {
+	if s.isFetching.Load() || now.Sub(s.fetchedAt) < s.config.Policy.AttestationMinInterval {
 		return
 	}
 	var samples []challenge.Sample
@@ -68,7 +68,7 @@ func (s *Service) fetchRequiredFiles(ctx context.Context, own *audit.ServerStatu
 			if _, err := s.config.Holdings.ProveChunk(record.Object, 0); err == nil {
 				continue
 			}
-			if err := s.config.FetchObject(ctx, record.Object); err != nil && ctx.Err() == nil {
+			if err := s.Repairer.FetchObject(ctx, record.Object); err != nil && ctx.Err() == nil {
 				s.logger.Warn("cannot fetch a file that this server's auditors require", "id", sample.ID, "error", err)
 			}
 		}

@@ -40,13 +40,14 @@ type Config struct {
 	Metrics   prometheus.Registerer
 	// Halts outlasts the service.
 	Halts *HaltStore
-	// Prepare runs once the ledger has caught up, and restores whatever else answers depend on.
-	// [Service.CaughtUp] and [Service.Ready] are each closed after a call.
-	Prepare func(context.Context)
 }
 
 // Service is safe for concurrent use.
 type Service struct {
+	// Prepare, if set before Run, runs once the ledger has caught up, and restores whatever else answers depend on.
+	// [Service.CaughtUp] and [Service.Ready] are each closed after a call.
+	Prepare func(context.Context)
+
 	self      signing.PublicKey
 	ledger    *ledger.Ledger
 	network   transport.Network
@@ -71,7 +72,6 @@ type Service struct {
 	// hinted wakes a goroutine of Run.
 	hinted                   chan struct{}
 	caughtUp, ready, stopped chan struct{}
-	prepare                  func(context.Context)
 	// importCount is the number of running imports, each of an epoch with a verified certificate.
 	importCount atomic.Int32
 	// verificationCount is the number of answers whose certificates are being verified.
@@ -102,8 +102,7 @@ func New(config Config) (*Service, error) {
 		peers: peerTable{operators: map[int]*operatorRecord{}},
 		halts: cmp.Or(config.Halts, &HaltStore{}), generation: membership.GetGeneration(config.Ledger.Current().Header.Epoch),
 		hinted: make(chan struct{}, 1), caughtUp: make(chan struct{}), ready: make(chan struct{}), stopped: make(chan struct{}),
-		prepare: config.Prepare,
-		newer:   newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
+		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
 		locationLimiter:    rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
 		certificateFetches: make(chan struct{}, maxCertificateFetchCount),
 		syncs: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -155,8 +154,8 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) becomeReady(ctx context.Context) {
 	startAnswering := func() bool {
-		if s.prepare != nil {
-			s.prepare(ctx)
+		if s.Prepare != nil {
+			s.Prepare(ctx)
 		}
 		if ctx.Err() == nil && !wakeup.IsClosed(s.caughtUp) {
 			s.logger.Info("caught up", "epoch", s.getEpoch())

@@ -18,7 +18,7 @@ import (
 func TestReadyFollowsThePreparation(t *testing.T) {
 	t.Parallel()
 	s, wasReady := joinServer(t, newMesh(t), 0, ledgertest.Open(t, membershiptest.New(1, 1)), nil), true
-	s.prepare = func(context.Context) { wasReady = wakeup.IsClosed(s.Ready()) }
+	s.Prepare = func(context.Context) { wasReady = wakeup.IsClosed(s.Ready()) }
 	s.start(t).waitUntilReady(t)
 	if wasReady {
 		t.Error("Prepare did not run before Ready was closed")

@@ -163,8 +163,8 @@ func (a *application) IsSuspected(voter signing.PublicKey) bool {
 }
 
 func (a *application) IsExcluded(server signing.PublicKey) bool {
-	serverIndex, isMember := a.parent.Members.FindServer(server)
-	return !isMember || !a.config.IsAvailable(serverIndex)
+	_, isMember := a.parent.Members.FindServer(server)
+	return !isMember || a.config.GetAuditStatus(server).IsExcluded
 }
 
 func (a *application) IsHalted() bool { return a.config.checkVoting(a.parent.Header.Epoch+1) != nil }
@@ -174,6 +174,6 @@ func (s *Service) isSuspected(members *membership.Membership, key signing.Public
 	if key == s.key {
 		return false
 	}
-	serverIndex, isMember := members.FindServer(key)
-	return !isMember || !s.config.IsAvailable(serverIndex) || s.detector.isSuspected(key)
+	_, isMember := members.FindServer(key)
+	return !isMember || s.config.GetAuditStatus(key).IsExcluded || s.detector.isSuspected(key)
 }

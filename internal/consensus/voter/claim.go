@@ -27,7 +27,7 @@ func (s *Service) claimVotes(ctx context.Context) {
 			vacantSince = time.Now()
 		}
 		// A server that has lost its anchor could be the only voter of the next epoch, and never finish Restart.
-		if isCandidate && !s.config.Anchor.Get().Voting.IsIncomplete && (operator.Voter == s.key || s.isClaimDue(state.Members, operator, vacantSince)) {
+		if isCandidate && !s.config.Anchor.Get().Voting.IsIncomplete && (operator.Voter == s.key || s.isClaimDue(operator, vacantSince)) {
 			s.submitClaim(ctx, operator.Name, state)
 		}
 		select {
@@ -53,11 +53,10 @@ func findCandidacy(members *membership.Membership, key signing.PublicKey) (membe
 
 // isClaimDue staggers the candidates in the order of the standby list. vacantSince is zero
 // while a listed candidate holds the vote.
-func (s *Service) isClaimDue(members *membership.Membership, operator membership.Operator, vacantSince time.Time) bool {
+func (s *Service) isClaimDue(operator membership.Operator, vacantSince time.Time) bool {
 	getUnverifiedFor := func(key signing.PublicKey) time.Duration {
-		serverIndex, _ := members.FindServer(key)
 		failedFor, _ := s.diskFailures.measureFailure(key)
-		return max(s.config.UnverifiedFor(serverIndex), failedFor)
+		return max(s.config.GetAuditStatus(key).UnverifiedFor, failedFor)
 	}
 	takeoverDelay := s.config.Policy.TakeoverDelay
 	var stagger time.Duration
@@ -78,7 +77,7 @@ func (s *Service) isClaimDue(members *membership.Membership, operator membership
 // precedesDrainingVoter reports whether the operator's voter is a later candidate than this server, and may be switched off.
 func (s *Service) precedesDrainingVoter(operator membership.Operator) bool {
 	return slices.Index(operator.VoterCandidates, s.key) < slices.Index(operator.VoterCandidates, operator.Voter) &&
-		s.config.IsPeerDraining != nil && s.config.IsPeerDraining(operator.Voter)
+		s.config.GetAuditStatus(operator.Voter).IsDraining
 }
 
 func (s *Service) submitClaim(ctx context.Context, operatorName string, state *ledger.State) {

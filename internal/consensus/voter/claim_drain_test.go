@@ -40,16 +40,13 @@ func runAfterDrainingTakeover(t *testing.T, test func(c *cluster, isVerified *at
 	isDraining[1].Store(true)
 	runCluster(t, 4, len(isDraining), func(index int, config *Config) {
 		config.IsDraining = isDraining[index].Load
-		config.IsPeerDraining = func(key signing.PublicKey) bool {
-			serverIndex, _ := config.Ledger.Current().Members.FindServer(key)
-			return isDraining[serverIndex].Load()
-		}
-		config.UnverifiedFor = func(serverIndex int) time.Duration {
+		setAuditStatus(config, func(serverIndex int) AuditStatus {
+			status := AuditStatus{IsDraining: isDraining[serverIndex].Load()}
 			if serverIndex == 0 && !isVerified.Load() {
-				return time.Hour
+				status.UnverifiedFor = time.Hour
 			}
-			return 0
-		}
+			return status
+		})
 	}, func(c *cluster) {
 		c.saveFile(1, noTimeout)
 		c.servers[0].stop()
@@ -93,4 +90,11 @@ func TestKnownIssueDrainedStandbyStopsWithATakenOverVote(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		knownissue.ExpectFailure(c.t, c.servers[2].ledger.Current().Header.Epoch > stalledEpoch, "no epoch after stalledEpoch=%d", stalledEpoch)
 	})
+}
+
+func setAuditStatus(config *Config, getStatus func(serverIndex int) AuditStatus) {
+	config.GetAuditStatus = func(server signing.PublicKey) AuditStatus {
+		serverIndex, _ := config.Ledger.Current().Members.FindServer(server)
+		return getStatus(serverIndex)
+	}
 }

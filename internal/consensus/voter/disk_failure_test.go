@@ -80,7 +80,9 @@ func TestQuorumCheckOmitsVoterUntilItsDiskRecovers(t *testing.T) {
 }
 
 func TestQuorumCheckOmitsVoterThatIsBehind(t *testing.T) {
-	configure := func(_ int, config *Config) { config.IsBehind = func(serverIndex int) bool { return serverIndex == 0 } }
+	configure := func(_ int, config *Config) {
+		setAuditStatus(config, func(serverIndex int) AuditStatus { return AuditStatus{IsBehind: serverIndex == 0} })
+	}
 	runCluster(t, 4, 4, configure, func(c *cluster) {
 		c.saveFile(2, noTimeout)
 		if err := c.endVote(); !errors.Is(err, errEndsQuorum) {

@@ -53,11 +53,11 @@ func (s *Service) hasStaleQuorumCheck(entry *poolEntry) bool {
 
 // probeVoter reports whether voter answers, follows the ledger and can write to its disk.
 func (s *Service) probeVoter(ctx context.Context, members *membership.Membership, voter signing.PublicKey) bool {
-	serverIndex, isMember := members.FindServer(voter)
+	_, isMember := members.FindServer(voter)
 	switch {
 	case !isMember: // A key that a change adds cannot answer before its admission.
 		return true
-	case s.HasDiskFailure(voter) || s.config.IsBehind(serverIndex):
+	case s.HasDiskFailure(voter) || s.config.GetAuditStatus(voter).IsBehind:
 		return false
 	case voter == s.key:
 		return true

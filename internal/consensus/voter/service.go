@@ -55,6 +55,17 @@ type discardingObserver struct{}
 func (discardingObserver) OnLock(certificate.Header) {}
 func (discardingObserver) OnRestart(uint64)          {}
 
+// AuditStatus is what the local audit snapshot says about one server.
+type AuditStatus struct {
+	IsExcluded bool
+	// IsBehind means that the server runs, but does not reach the epoch of its peers.
+	IsBehind bool
+	// IsDraining means that the server may be switched off. An earlier candidate claims its vote.
+	IsDraining bool
+	// UnverifiedFor is 0 for a verified server.
+	UnverifiedFor time.Duration
+}
+
 // Config holds the dependencies of a [Service]. Every field from Now on is optional.
 // No callback may block, except Refresh.
 type Config struct {
@@ -88,16 +99,10 @@ type Config struct {
 	SubmitConflict func(evidence.VoteConflict) error
 	// LoadEvidence returns the stored evidence against a server. It may block.
 	LoadEvidence func(server signing.PublicKey) (evidence.Evidence, bool)
-	// IsAvailable returns false for a server that is excluded locally.
-	IsAvailable func(serverIndex int) bool
-	// UnverifiedFor returns how long a server has been unverified, or 0 if it is verified.
-	UnverifiedFor func(serverIndex int) time.Duration
-	// IsBehind returns true for a server that runs, but does not reach the epoch of its peers.
-	IsBehind func(serverIndex int) bool
+	// GetAuditStatus returns the zero value for an unknown server.
+	GetAuditStatus func(server signing.PublicKey) AuditStatus
 	// IsDraining, if set, reports whether this server may be switched off. It then claims no vacant vote.
 	IsDraining func() bool
-	// IsPeerDraining, if set, is IsDraining for another server. An earlier candidate claims that server's vote.
-	IsPeerDraining func(key signing.PublicKey) bool
 	// CheckInbound, if set, returns an error while peers cannot dial this server. It then claims no vote.
 	CheckInbound func(ctx context.Context) error
 	// CheckHistory, if set, returns an error while the server is halted. It then signs nothing and accepts no change.
@@ -144,14 +149,8 @@ func (c Config) withDefaults() Config {
 	if c.LoadEvidence == nil {
 		c.LoadEvidence = func(signing.PublicKey) (evidence.Evidence, bool) { return evidence.Evidence{}, false }
 	}
-	if c.IsAvailable == nil {
-		c.IsAvailable = func(int) bool { return true }
-	}
-	if c.UnverifiedFor == nil {
-		c.UnverifiedFor = func(int) time.Duration { return 0 }
-	}
-	if c.IsBehind == nil {
-		c.IsBehind = func(int) bool { return false }
+	if c.GetAuditStatus == nil {
+		c.GetAuditStatus = func(signing.PublicKey) AuditStatus { return AuditStatus{} }
 	}
 	if c.FileSystem == nil {
 		c.FileSystem = vfs.Default

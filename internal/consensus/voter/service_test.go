@@ -177,12 +177,12 @@ func TestLargeChangeSetPassesThroughRelays(t *testing.T) {
 func TestStandbyTakesOverFromAnUnverifiedVoter(t *testing.T) {
 	var stoppedAt atomic.Pointer[time.Time]
 	configure := func(_ int, config *Config) {
-		config.UnverifiedFor = func(serverIndex int) time.Duration {
+		setAuditStatus(config, func(serverIndex int) (status AuditStatus) {
 			if since := stoppedAt.Load(); serverIndex == 0 && since != nil {
-				return time.Since(*since)
+				status.UnverifiedFor = time.Since(*since)
 			}
-			return 0
-		}
+			return status
+		})
 	}
 	runCluster(t, 4, 5, configure, func(c *cluster) {
 		c.saveFile(1, noTimeout)

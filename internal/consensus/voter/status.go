@@ -84,8 +84,7 @@ func (s *Service) Status() Status {
 	// A voter that has answered may have stopped since.
 	status.MissingVoters = slices.Clone(status.MissingVoters)
 	for _, key := range slices.Concat(state.Voters, state.Members.Witnesses) {
-		serverIndex, _ := state.Members.FindServer(key)
-		isDown := s.isSuspected(state.Members, key) || (status.Phase == epoch.PhaseNotVoting && s.config.UnverifiedFor(serverIndex) > 0)
+		isDown := s.isSuspected(state.Members, key) || (status.Phase == epoch.PhaseNotVoting && s.config.GetAuditStatus(key).UnverifiedFor > 0)
 		if isDown && status.Phase != epoch.PhaseIdle && status.Phase != epoch.PhaseVoting && !slices.Contains(status.MissingVoters, key) {
 			status.MissingVoters = append(status.MissingVoters, key)
 		}

@@ -68,8 +68,7 @@ func selectWitnesses(members *membership.Membership, isUsable func(signing.Publi
 // isUsable reports whether server follows the ledger and is not draining. A witness may be silent for the takeover delay.
 func (w *witnessSelector) isUsable(ctx context.Context, state *ledger.State, server signing.PublicKey) bool {
 	config, isWitness := w.service.config, slices.Contains(state.Members.Witnesses, server)
-	serverIndex, _ := state.Members.FindServer(server)
-	if !config.IsAvailable(serverIndex) || (config.IsPeerDraining != nil && config.IsPeerDraining(server)) {
+	if status := config.GetAuditStatus(server); status.IsExcluded || status.IsDraining {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, config.Policy.RoundTimeout)

@@ -84,8 +84,9 @@ func TestSilentWitnessIsReplacedAfterTheTakeoverDelay(t *testing.T) {
 func TestWitnessCanLeaveWithoutStoppingSaves(t *testing.T) {
 	var isDraining, isExcluded atomic.Bool
 	configure := func(_ int, config *Config) {
-		config.IsPeerDraining = func(signing.PublicKey) bool { return isDraining.Load() }
-		config.IsAvailable = func(serverIndex int) bool { return serverIndex != 1 || !isExcluded.Load() }
+		setAuditStatus(config, func(serverIndex int) AuditStatus {
+			return AuditStatus{IsDraining: isDraining.Load(), IsExcluded: serverIndex == 1 && isExcluded.Load()}
+		})
 	}
 	for name, leave := range map[string]func(*cluster){
 		"drain":   func(*cluster) { isDraining.Store(true) },

@@ -147,7 +147,7 @@ func (t *Transport) acceptLink(plain net.Conn) {
 	case t.IsBlocked(key):
 		admission = admissionBlocked
 	case isMember:
-	case t.config.OnUnknownPeer != nil && t.unknownLinks.tryAcquire(findSourcePrefix(connection)):
+	case t.OnUnknownPeer != nil && t.unknownLinks.tryAcquire(findSourcePrefix(connection)):
 		defer t.unknownLinks.release(findSourcePrefix(connection))
 		serve = t.serveUnknownLink
 	default:

@@ -32,10 +32,6 @@ type Config struct {
 	Listener net.Listener
 	// Members returns the newest certified membership. It is called for every request.
 	Members func() *membership.Membership
-	// OnUnknownPeer, if set, may call a key outside the membership over the link that this key has
-	// opened. A server with an obsolete membership learns of the later one this way. The link
-	// closes when OnUnknownPeer returns, and ctx ends when the link closes.
-	OnUnknownPeer func(ctx context.Context, peer signing.PublicKey)
 	// Dial opens a plain connection. Nil means TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// CheckConnection, if set, is the [net.Dialer.ControlContext] of the default Dial.
@@ -52,6 +48,11 @@ type Config struct {
 // Transport is the [Network] of a server: one mutual TLS link per peer, opened on demand by
 // either side and used in both directions.
 type Transport struct {
+	// OnUnknownPeer, if set before Run, may call a key outside the membership over the link that this key has
+	// opened. A server with an obsolete membership learns of the later one this way. The link
+	// closes when OnUnknownPeer returns, and ctx ends when the link closes.
+	OnUnknownPeer func(ctx context.Context, peer signing.PublicKey)
+
 	config       Config
 	self         signing.PublicKey
 	certificate  tls.Certificate

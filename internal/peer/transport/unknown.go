@@ -16,7 +16,7 @@ const (
 	unknownLinksPerSecond = 4
 )
 
-// unknownLinkLimiter bounds the links that are passed to [Config.OnUnknownPeer].
+// unknownLinkLimiter bounds the links that are passed to [Transport.OnUnknownPeer].
 // A prefix has one at a time and one a second, so that it cannot keep out the servers from which a
 // restored one learns of the archive. Loopback is exempt: behind a local TCP proxy, every peer has that address.
 type unknownLinkLimiter struct {
@@ -50,14 +50,14 @@ func (l unknownLinkLimiter) release(prefix netip.Prefix) {
 	time.AfterFunc(time.Second, func() { l.busyPrefixes.Delete(prefix) })
 }
 
-// serveUnknownLink keeps l open while [Config.OnUnknownPeer] runs, and returns when it has closed.
+// serveUnknownLink keeps l open while [Transport.OnUnknownPeer] runs, and returns when it has closed.
 // Requests on l are refused for as long as its key is outside the membership.
 func (t *Transport) serveUnknownLink(l *link) {
 	t.attachLink(l)
 	t.spawn(func() {
 		defer l.cancel(ErrNotMember) // A peer that has become a member dials again.
 		defer t.recoverPanic(l.peer, new(error))
-		t.config.OnUnknownPeer(l.ctx, l.peer)
+		t.OnUnknownPeer(l.ctx, l.peer)
 	})
 	t.runLink(l)
 	t.mutex.Lock()

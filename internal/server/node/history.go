@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -24,15 +23,19 @@ const (
 	samplesPerAttestation = 3
 )
 
-// buildHistory builds the event log and the download counts, and adds their routes. It needs s.catalog.
-func buildHistory(n *node, s *Services, routes *http.ServeMux, buildStatus func() (protocol.StatusReport, error)) *events.Viewer {
-	directory := filepath.Join(n.config.DataDirectory, historyDirectory)
+// newMeter returns the download counts, and adds their routes.
+func newMeter(n *node, s *Services) *metering.Meter {
 	createHistoryDirectory(n.config.DataDirectory)
-	s.meter = metering.New(metering.Config{Directory: directory, Ledger: s.Ledger, Now: s.Gossip.Now, Logger: n.logger})
-	metering.HandleAuditReads(s.Network, s.meter, s.policy.AuditInterval, s.catalog.FindOperator)
-	routes.Handle("GET "+usage.Route, metering.NewHandler(s.meter, n.key.Public(), func() int64 { return s.Holdings.Usage().AvailableBytes }))
+	meter := metering.New(metering.Config{Directory: filepath.Join(n.config.DataDirectory, historyDirectory), Ledger: s.Ledger, Now: s.Gossip.Now, Logger: n.logger})
+	metering.HandleAuditReads(s.Network, meter, s.policy.AuditInterval, s.catalog.FindOperator)
+	s.routes.Handle("GET "+usage.Route, metering.NewHandler(meter, n.key.Public(), func() int64 { return s.Holdings.Usage().AvailableBytes }))
+	return meter
+}
+
+// buildEventLog adds its route.
+func buildEventLog(n *node, s *Services, buildStatus func() (protocol.StatusReport, error)) *events.Viewer {
 	s.events = events.NewRecorder(events.RecorderConfig{
-		Path: filepath.Join(directory, "events.jsonl"), Self: n.key.Public(), Interval: s.policy.AttestationInterval / samplesPerAttestation,
+		Path: filepath.Join(n.config.DataDirectory, historyDirectory, "events.jsonl"), Self: n.key.Public(), Interval: s.policy.AttestationInterval / samplesPerAttestation,
 		OnEvent: n.eventHook.Report, Logger: n.logger,
 		Observe: func() (history.Observation, error) {
 			snapshot := s.Auditor.Snapshot()
@@ -43,7 +46,7 @@ func buildHistory(n *node, s *Services, routes *http.ServeMux, buildStatus func(
 			}, err
 		},
 	})
-	routes.Handle("GET "+history.Route, s.events)
+	s.routes.Handle("GET "+history.Route, s.events)
 	return &events.Viewer{Recorder: s.events, Snapshot: s.Auditor.Snapshot, Policy: s.policy, HTTPClient: n.httpClient}
 }
 

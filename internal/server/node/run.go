@@ -171,9 +171,9 @@ func (n *node) watchServices(ctx context.Context, s *Services, dataVolume *volum
 			}
 			n.hook.report(n.describeNodeStatus())
 		case <-inventoryChanges:
-			s.Auditor.NotifyInventory()
+			s.auditorInbox.NotifyChange()
 		case <-s.Repairer.Changes():
-			s.Auditor.NotifyRepairs()
+			s.auditorInbox.NotifyChange()
 		case task := <-s.tasks:
 			running.Go(func() { task(ctx) })
 		case <-ctx.Done():

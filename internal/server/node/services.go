@@ -24,7 +24,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -65,32 +64,37 @@ type Services struct {
 	Voter     *voter.Service
 	Certifier *certifier.Service
 
-	transport  *transport.Transport
-	violations *violation.Monitor
-	downloader *download.Downloader
-	inbound    *inbound.Limiter
-	uploads    *uploadService
-	locator    *catalog.Locator
-	catalog    *catalog.Ledger
-	gateway    *gateway.Gateway
-	pages      *datasets.Site
-	events     *events.Recorder
-	meter      *metering.Meter
-	bandwidth  *bandwidth.Limiter
-	metrics    *prometheus.Registry
-	publicTLS  publictls.Source
-	storage    config.Storage
-	stop       context.CancelCauseFunc
-	stopping   <-chan struct{}
+	transport    *transport.Transport
+	violations   *violation.Monitor
+	auditorInbox *auditor.Inbox
+	routes       *http.ServeMux
+	downloader   *download.Downloader
+	inbound      *inbound.Limiter
+	uploads      *uploadService
+	locator      *catalog.Locator
+	catalog      *catalog.Ledger
+	gateway      *gateway.Gateway
+	pages        *datasets.Site
+	events       *events.Recorder
+	meter        *metering.Meter
+	bandwidth    *bandwidth.Limiter
+	metrics      *prometheus.Registry
+	publicTLS    publictls.Source
+	storage      config.Storage
+	stop         context.CancelCauseFunc
+	stopping     <-chan struct{}
 	// policy is the one that was in force when the services started.
 	policy membership.Policy
 	// tasks carries work that the admin listener starts and that must end with the services.
 	tasks chan func(context.Context)
 }
 
+// buildServices builds each service after those that it calls. The four assignments at its end close the cycles.
 func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, publicTLS publictls.Source) (*Services, error) {
-	s := &Services{ArchiveID: n.archive.ArchiveID, Ledger: store, metrics: prometheus.NewRegistry(), publicTLS: publicTLS, tasks: make(chan func(context.Context))}
-	s.policy = store.Current().Members.ResolvePolicy(n.archive.Genesis.Policy)
+	s := &Services{
+		ArchiveID: n.archive.ArchiveID, Ledger: store, policy: store.Current().Members.ResolvePolicy(n.archive.Genesis.Policy), publicTLS: publicTLS,
+		metrics: prometheus.NewRegistry(), routes: http.NewServeMux(), auditorInbox: auditor.NewInbox(), tasks: make(chan func(context.Context)),
+	}
 	if err := n.buildNetwork(s, peerListener); err != nil {
 		return nil, err
 	}
@@ -99,6 +103,18 @@ func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, pu
 			return nil, err
 		}
 	}
+	s.uploads = newUploadService(n, s)
+	if err := buildRepairer(n, s); err != nil {
+		return nil, err
+	}
+	apiHandler, err := buildAPI(n, s)
+	if err != nil {
+		return nil, err
+	}
+	s.transport.OnUnknownPeer = s.Catchup.ComparePeer
+	s.Catchup.Prepare = s.restoreEvidence
+	s.Auditor.Repairer = s.Repairer
+	s.catalog.Directory = apiHandler
 	n.registerMetrics(s)
 	return s, nil
 }
@@ -106,8 +122,7 @@ func (n *node) buildServices(store *ledger.Ledger, peerListener net.Listener, pu
 func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) {
 	s.transport, err = transport.New(transport.Config{
 		Key: n.key, Listener: peerListener, CheckConnection: dialguard.NewPeerGuard(n.config.Peer.Address).CheckConnection,
-		OnUnknownPeer: func(ctx context.Context, peer signing.PublicKey) { s.Catchup.ComparePeer(ctx, peer) },
-		Members:       func() *membership.Membership { return s.Ledger.Current().Members }, Logger: n.logger, Metrics: s.metrics,
+		Members: func() *membership.Membership { return s.Ledger.Current().Members }, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -123,7 +138,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	}
 	s.Catchup, err = catchup.New(catchup.Config{
 		Self: n.key.Public(), Ledger: s.Ledger, Network: s.Network, Anchor: n.anchor, Addresses: s.transport, Logger: n.logger, Metrics: s.metrics,
-		Halts: halts, Prepare: s.restoreEvidence,
+		Halts: halts,
 	})
 	if err != nil {
 		return err
@@ -134,7 +149,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 		Clock: n.options.Now, Logger: n.logger, Metrics: s.metrics,
 		OnInvalidReport: func(peer signing.PublicKey, id gossip.ReportID, encoded []byte, cause error) {
 			if s.violations.ReportInvalidMessage(peer, encoded, cause) {
-				s.Auditor.ReferReport(peer, id)
+				s.auditorInbox.ReferReport(peer, id)
 			}
 		},
 	})
@@ -149,19 +164,20 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 			return cmp.Or(s.Catchup.CheckHalted(), n.anchor.Get().CheckVoting(s.Ledger.Current().Header.Epoch+1))
 		},
 	})
+	s.catalog = &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Freshness: s.Certifier}
 	return nil
 }
 
-// findNewerEntry is for the services that are built before the catalog.
-func (s *Services) findNewerEntry(ctx context.Context, record ledger.ObjectRecord) (manifest.Entry, bool) {
-	return s.catalog.FindNewerEntry(ctx, record)
-}
-
-// buildStorage builds the services that hold, audit and repair files.
+// buildStorage builds the services that hold and audit files.
 func (n *node) buildStorage(s *Services) (err error) {
 	disks, storage := splitDiskLayout(n.reloaded.Load().Storage)
 	s.storage = storage
 	policy := s.policy
+	s.bandwidth = bandwidth.New(bandwidth.Config{
+		BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
+		LinkMbit: func() int { return findLinkMbit(s.Ledger.Current().Members, n.key.Public()) }, ProbeDelay: s.transport.ProbeDelay,
+		UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
+	})
 	s.inbound = inbound.NewLimiter(int64(storage.ReceiveBytesPerSecond))
 	s.Holdings, err = holdings.New(holdings.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Server: n.key.Public(), Policy: policy, Ledger: s.Ledger,
@@ -184,44 +200,29 @@ func (n *node) buildStorage(s *Services) (err error) {
 			metering.SendAuditRead(s.Network, mirror.ID, id, path, span)
 		},
 		OnWrongBytes: func(mirror download.Mirror, object content.Object, offset int64) {
-			s.Auditor.ReportWrongBytes(mirror.ID, object, offset)
+			s.auditorInbox.ReportWrongBytes(mirror.ID, object, offset)
 		},
 	})
 	s.Auditor, err = auditor.New(auditor.Config{
 		ArchiveID: s.ArchiveID, Key: n.key, Policy: policy, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
-		Ledger: s.Ledger, Network: s.Network, Monitor: s.violations, ReadPublic: s.downloader.Probe, Ready: s.Catchup.CaughtUp(),
+		Ledger: s.Ledger, Network: s.Network, Inbox: s.auditorInbox, Monitor: s.violations, ReadPublic: s.downloader.Probe, Ready: s.Catchup.CaughtUp(),
 		Gossip:         applyWrapper[auditor.Gossip](n.options.WrapAuditorGossip, s.Gossip),
 		Holdings:       applyWrapper[auditor.Holdings](n.options.WrapAuditedHoldings, s.Holdings),
-		ShardFlags:     func() attestation.ShardFlags { return s.Repairer.MarkRefusedShards(s.Holdings.ShardFlags()) },
-		Repairs:        func() []attestation.Repair { return s.Repairer.Repairs() },
-		FindNewerEntry: s.findNewerEntry,
+		FindNewerEntry: s.catalog.FindNewerEntry,
 		Budget: func() attestation.Budget {
 			remainingBytes, isCapped := s.bandwidth.GetMonthlyBudget()
 			return attestation.Budget{IsCapped: isCapped, RemainingBytes: uint64(max(0, remainingBytes))}
 		},
 		IsLedgerFull:     s.Ledger.IsDiskFull,
 		FetchProvenEpoch: s.Catchup.FetchProvenEpoch,
-		FetchObject:      func(ctx context.Context, object content.Object) error { return s.Repairer.FetchObject(ctx, object) },
 		DataDirectory:    n.config.DataDirectory, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
 	}
 	s.locator = &catalog.Locator{Self: n.key.Public(), ShardBits: policy.ShardBits, Snapshot: s.Auditor.Snapshot}
-	s.Repairer, err = repairer.New(repairer.Config{
-		Server: n.key.Public(), Policy: policy, Ledger: s.Ledger, Downloader: s.downloader, Locator: s.locator, Snapshot: s.Auditor.Snapshot,
-		Inbound: s.inbound, Network: s.Network, Now: s.Gossip.Now,
-		HasDiskFailure:   func(server signing.PublicKey) bool { return s.Voter.HasDiskFailure(server) },
-		GetMonthlyBudget: func() (int64, bool) { return s.bandwidth.GetMonthlyBudget() },
-		IsUploading:      func(id content.ID) bool { return s.uploads.receiver.Offers.IsUploading(id) },
-		Holdings:         applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
-	})
-	if err != nil {
-		return err
-	}
-	s.Network.Handle(repairer.MethodReadDamaged, transport.Options{MaxBytes: len(content.ID{})}, s.Repairer.HandleReadDamaged)
-	s.Network.Handle(repairer.MethodReadProof, transport.Options{MaxBytes: repairer.ReadProofRequestBytes}, s.Repairer.HandleReadProof)
-	s.Network.Handle(repairer.MethodLease, transport.Options{MaxBytes: repairer.LeaseRequestBytes}, s.Repairer.HandleLease)
+	s.routes.Handle("POST "+challenge.Route, s.Auditor)
+	s.routes.Handle("POST "+attestation.PageRoute, s.Auditor.Pages)
 	return nil
 }
 
@@ -235,65 +236,32 @@ func (n *node) buildVoter(s *Services) (err error) {
 		Observer:     s.Certifier.Signer,
 		IsDraining:   s.Holdings.IsDraining,
 		CheckInbound: func(ctx context.Context) error { return s.transport.CheckInbound(ctx, n.config.Peer.Address) },
-		IsAvailable: func(index int) bool {
-			servers := s.Auditor.Snapshot().Servers
-			return index >= len(servers) || servers[index].State != audit.Excluded
-		},
-		IsPeerDraining: func(key signing.PublicKey) bool {
-			server := s.Auditor.Snapshot().Find(key)
-			return server != nil && server.Draining
-		},
-		IsBehind: func(index int) bool {
-			servers := s.Auditor.Snapshot().Servers
-			return index < len(servers) && servers[index].Cause == audit.CauseBehind
-		},
-		UnverifiedFor: func(index int) time.Duration {
-			servers := s.Auditor.Snapshot().Servers
-			if index >= len(servers) || servers[index].UnverifiedSince.IsZero() {
-				return 0
+		GetAuditStatus: func(key signing.PublicKey) (status voter.AuditStatus) {
+			if server := s.Auditor.Snapshot().Find(key); server != nil {
+				status = voter.AuditStatus{IsExcluded: server.State == audit.Excluded, IsBehind: server.Cause == audit.CauseBehind, IsDraining: server.Draining}
+				if !server.UnverifiedSince.IsZero() {
+					status.UnverifiedFor = s.Gossip.Now().Sub(server.UnverifiedSince)
+				}
 			}
-			return s.Gossip.Now().Sub(servers[index].UnverifiedSince)
+			return status
 		},
 		Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
 	}
+	s.routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
 	s.Gossip.OnEvidence(func(found evidence.Evidence, _ evidence.Finding) { s.Voter.Enqueue(changeset.Change{Evidence: &found}) })
 	s.Gossip.OnConflict(func(conflict evidence.VoteConflict) { s.Voter.Enqueue(changeset.Change{Conflict: &conflict}) })
 	return nil
 }
 
 func (n *node) buildGateway(s *Services) (err error) {
-	apiHandler := api.New(api.Config{
-		ServerKey: n.key.Public(), SigningKey: &n.key, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
-		Ledger: s.Ledger, Catchup: s.Catchup, Freshness: s.Certifier, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot, FindNewerEntry: s.findNewerEntry,
-		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, MeasureDistances: s.downloader.MeasureDistances,
-		Logger: n.logger, Metrics: s.metrics,
-	})
-	routes := http.NewServeMux()
-	s.uploads = newUploadService(n, s, routes)
-	routes.Handle("POST "+protocol.ChangesRoute, s.Voter)
-	routes.Handle("POST "+challenge.Route, s.Auditor)
-	routes.Handle("POST "+attestation.PageRoute, s.Auditor.Pages)
-	routes.Handle(apiPattern, apiHandler)
-	s.catalog = &catalog.Ledger{Ledger: s.Ledger, Catchup: s.Catchup, Freshness: s.Certifier, Directory: apiHandler}
-	viewer := buildHistory(n, s, routes, apiHandler.BuildStatus)
-	if err := dashboard.Register(routes, dashboard.Config{
-		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot, Evidence: s.Gossip.Evidence,
-		ConfirmLedger: apiHandler.ConfirmLedger, CheckFreshness: apiHandler.CheckFreshness, RepairStatus: s.Repairer.Status, FetchHistory: viewer.FetchView, Logger: n.logger,
-	}); err != nil {
-		return err
-	}
 	trustedProxies, err := n.config.Public.ParseTrustedProxies()
 	if err != nil {
 		return err
 	}
-	s.bandwidth = bandwidth.New(bandwidth.Config{
-		BytesPerSecond: int64(n.config.Public.BytesPerSecond), BytesPerMonth: int64(n.config.Public.BytesPerMonth),
-		LinkMbit: func() int { return findLinkMbit(s.Ledger.Current().Members, n.key.Public()) }, ProbeDelay: s.transport.ProbeDelay,
-		UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
-	})
+	s.meter = newMeter(n, s)
 	s.gateway, err = gateway.New(gateway.Config{
 		Config: verified.Config{
 			Catalog: s.catalog, Locator: s.locator, Downloader: s.downloader, Local: s.Holdings, ServerID: n.key.Public(),
@@ -303,7 +271,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			},
 			Inbound: s.inbound, Deliveries: s.Auditor.Deliveries(), Logger: n.logger, Metrics: s.metrics,
 		},
-		PublicURL: n.config.Public.URL, Fallback: refuseUntilReady(routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, TrustedProxies: trustedProxies,
+		PublicURL: n.config.Public.URL, Fallback: refuseUntilReady(s.routes, s.Catchup.Ready()), TLS: s.publicTLS.TLS, TrustedProxies: trustedProxies,
 		Redirects: plain.Redirects{RedirectAtCap: n.config.Public.RedirectAtCap, IsClaimant: func(server signing.PublicKey, id content.ID) bool {
 			status := s.Auditor.Snapshot().Find(server)
 			return status != nil && status.Claimed.Covers(id, 0, s.policy.ShardBits)
@@ -317,7 +285,44 @@ func (n *node) buildGateway(s *Services) (err error) {
 	if err != nil {
 		return err
 	}
-	s.pages = datasets.Register(routes, datasets.Config{
+	s.Holdings.SetCache(s.gateway.Reader.Cache())
+	preferOwnRegion(s.downloader, s.Ledger.Current().Members, n.key.Public())
+	return nil
+}
+
+func buildRepairer(n *node, s *Services) (err error) {
+	s.Repairer, err = repairer.New(repairer.Config{
+		Server: n.key.Public(), Policy: s.policy, Ledger: s.Ledger, Downloader: s.downloader, Locator: s.locator, Snapshot: s.Auditor.Snapshot,
+		Inbound: s.inbound, Network: s.Network, Now: s.Gossip.Now,
+		HasDiskFailure: s.Voter.HasDiskFailure, GetMonthlyBudget: s.bandwidth.GetMonthlyBudget, IsUploading: s.uploads.receiver.Offers.IsUploading,
+		Holdings: applyWrapper[repairer.Holdings](n.options.WrapRepairedHoldings, s.Holdings), Logger: n.logger, Metrics: s.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	s.Network.Handle(repairer.MethodReadDamaged, transport.Options{MaxBytes: len(content.ID{})}, s.Repairer.HandleReadDamaged)
+	s.Network.Handle(repairer.MethodReadProof, transport.Options{MaxBytes: repairer.ReadProofRequestBytes}, s.Repairer.HandleReadProof)
+	s.Network.Handle(repairer.MethodLease, transport.Options{MaxBytes: repairer.LeaseRequestBytes}, s.Repairer.HandleLease)
+	return nil
+}
+
+// buildAPI builds the routes that report on the other services.
+func buildAPI(n *node, s *Services) (*api.Handler, error) {
+	apiHandler := api.New(api.Config{
+		ServerKey: n.key.Public(), SigningKey: &n.key, PublicURL: n.config.Public.URL, PeerAddress: n.config.Peer.Address,
+		Ledger: s.Ledger, Catchup: s.Catchup, Freshness: s.Certifier, Gossip: s.Gossip, Snapshot: s.Auditor.Snapshot, FindNewerEntry: s.catalog.FindNewerEntry,
+		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, MeasureDistances: s.downloader.MeasureDistances,
+		Logger: n.logger, Metrics: s.metrics,
+	})
+	s.routes.Handle(apiPattern, apiHandler)
+	viewer := buildEventLog(n, s, apiHandler.BuildStatus)
+	if err := dashboard.Register(s.routes, dashboard.Config{
+		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot, Evidence: s.Gossip.Evidence,
+		ConfirmLedger: apiHandler.ConfirmLedger, CheckFreshness: apiHandler.CheckFreshness, RepairStatus: s.Repairer.Status, FetchHistory: viewer.FetchView, Logger: n.logger,
+	}); err != nil {
+		return nil, err
+	}
+	s.pages = datasets.Register(s.routes, datasets.Config{
 		ArchiveName: n.archive.Genesis.Name, Catalog: s.catalog, History: catalog.LedgerHistory{Ledger: s.Ledger}, Reader: s.gateway.Reader, Logger: n.logger,
 		PublicURL: n.config.Public.URL, FindDownloadURL: func() string {
 			snapshot, ownState := s.Auditor.Snapshot(), audit.Removed
@@ -334,9 +339,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			return status.ListWarnings()
 		},
 	})
-	s.Holdings.SetCache(s.gateway.Reader.Cache())
-	preferOwnRegion(s.downloader, s.Ledger.Current().Members, n.key.Public())
-	return nil
+	return apiHandler, nil
 }
 
 // preferOwnRegion sends the first fetches of server to its own region, before any round trip is measured.

@@ -24,7 +24,7 @@ type uploadService struct {
 }
 
 // newUploadService adds its routes.
-func newUploadService(n *node, s *Services, routes *http.ServeMux) *uploadService {
+func newUploadService(n *node, s *Services) *uploadService {
 	isPeer := func(key signing.PublicKey) bool {
 		_, isActive := s.catalog.FindOperator(key)
 		return isActive && key != n.key.Public() && !s.transport.IsBlocked(key)
@@ -62,8 +62,8 @@ func newUploadService(n *node, s *Services, routes *http.ServeMux) *uploadServic
 			},
 		},
 	})
-	routes.Handle("POST "+protocol.UploadRoute, uploads)
-	routes.Handle("POST "+protocol.RelayRoute, relay.NewSource(relay.SourceConfig{
+	s.routes.Handle("POST "+protocol.UploadRoute, uploads)
+	s.routes.Handle("POST "+protocol.RelayRoute, relay.NewSource(relay.SourceConfig{
 		ArchiveID: s.ArchiveID, Server: n.key.Public(), Offers: &uploads.Offers, Open: s.Holdings.OpenUploaded, IsPeer: isPeer, IsBlocked: isBlocked,
 	}))
 	return &uploadService{receiver: uploads, httpClient: httpClient}
