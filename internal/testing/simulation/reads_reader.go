@@ -34,6 +34,7 @@ type readerLink struct {
 	linkRate      float64
 	linkBusyUntil time.Duration
 	stalls        machineStalls
+	linkImpairment
 }
 
 // reader runs one scheduler behind one link.
@@ -272,7 +273,7 @@ type readRequest struct {
 func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 	r, w := j.reader, j.reader.world
 	request := &readRequest{job: j, attempt: attempt, mirror: w.byURL[attempt.Mirror.URL], size: cmp.Or(j.task.ByteCount-attempt.Offset, lookupBytes)}
-	request.roundTrip = testnet.GetRoundTrip(r.region, request.mirror.filler.region)
+	request.roundTrip = testnet.GetRoundTrip(r.region, request.mirror.filler.region) + r.computeAddedDelay(w.now)
 	j.requests = append(j.requests, request)
 	request.isRelayed = j.task.ByteCount > 0 && len(j.requests) == 1 && attempt.Mirror.URL == j.task.PreferredURL
 	send := func() {
@@ -336,7 +337,13 @@ func (q *readRequest) close() {
 // sendToReader runs action when a small message from the mirror has passed the reader's link.
 func (q *readRequest) sendToReader(action func()) {
 	r := q.job.reader
-	r.world.runAfter(q.roundTrip/2, func() { r.world.runOnMachine(r.readerLink, max(r.linkBusyUntil-r.world.now, 0), action) })
+	var arrive func()
+	arrive = func() {
+		if !q.retransmitIfDropped(arrive) {
+			r.world.runOnMachine(r.readerLink, max(r.linkBusyUntil-r.world.now, 0), action)
+		}
+	}
+	r.world.runAfter(q.roundTrip/2, arrive)
 }
 
 func (q *readRequest) sendHeader(header scheduling.Header) {
@@ -352,6 +359,9 @@ func (q *readRequest) enterReaderLink(byteCount int64) {
 	if packetBytes := int64(r.linkRate / 100); byteCount > packetBytes {
 		defer q.enterReaderLink(byteCount - packetBytes)
 		byteCount = packetBytes
+	}
+	if q.retransmitIfDropped(func() { q.enterReaderLink(byteCount) }) {
+		return
 	}
 	r.linkBusyUntil = r.stalls.findRunTime(max(r.linkBusyUntil, w.now)) + computeLinkTime(byteCount, r.linkRate)
 	w.runAfter(r.linkBusyUntil-w.now, func() {
