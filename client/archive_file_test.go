@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestArchiveFileListsVerifiedServersFirst(t *testing.T) {
@@ -21,13 +22,9 @@ func TestArchiveFileListsVerifiedServersFirst(t *testing.T) {
 		}
 	})
 	data, err := openReader(t, mesh, client.Options{}).FetchArchiveFile(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "archive.json")
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, data, 0o600))
 	actual, err := trustfile.Load(path)
 	if err != nil || slices.Index(actual.ServerURLs, mesh.Servers[lastIndex].URL) != 0 || len(actual.ServerURLs) != trustfile.SuggestedURLCount {
 		t.Errorf("ServerURLs = %q, %v, expected a full list that starts with %s", actual.ServerURLs, err, mesh.Servers[lastIndex].URL)

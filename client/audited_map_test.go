@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestClientThatFetchesAuditedMapsOutlastsItsOnlySeed(t *testing.T) {
@@ -18,13 +19,9 @@ func TestClientThatFetchesAuditedMapsOutlastsItsOnlySeed(t *testing.T) {
 	mesh := apitest.Start(t, 4)
 	mesh.Publish(map[string][]byte{"file": []byte("data")})
 	archive, err := trustfile.Load(mesh.ArchiveFile)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	archive.ServerURLs, archive.ServerRegions = []string{mesh.Servers[0].URL}, nil
-	if err := archive.Save(mesh.ArchiveFile); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, archive.Save(mesh.ArchiveFile))
 	reader := openReader(t, mesh, client.Options{})
 	if _, err := reader.FetchAuditedMap(t.Context()); err != nil {
 		t.Fatal(err)

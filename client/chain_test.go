@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // removeOperator certifies an epoch that changes the voter set.
@@ -36,9 +37,7 @@ func TestAChainOfSeveralPartsLeadsToTheNewestEpoch(t *testing.T) {
 	data, err := reader.FetchArchiveFile(t.Context())
 	path := filepath.Join(t.TempDir(), "archive.json")
 	err = errors.Join(err, os.WriteFile(path, data, 0o600))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if actual, err := trustfile.Load(path); err != nil || actual.Checkpoint.Header.Epoch != 4 || len(actual.Chain.Transitions) != 3 {
 		t.Errorf("the archive file has epoch=%d transitionCount=%d err=%v, expected 4 and 3", actual.Checkpoint.Header.Epoch, len(actual.Chain.Transitions), err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestUnreadableCheckpointIsNeitherIgnoredNorOverwritten(t *testing.T) {
@@ -17,14 +18,10 @@ func TestUnreadableCheckpointIsNeitherIgnoredNorOverwritten(t *testing.T) {
 	mesh.Publish(map[string][]byte{"file": {1}})
 	options := client.Options{StateDirectory: t.TempDir()}
 	running, err := client.Open(mesh.ArchiveFile, options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	// Opening a socket fails with ENXIO, which stands for an I/O error.
 	path := filepath.Join(options.StateDirectory, running.ArchiveID().String()+".checkpoint")
-	if err := syscall.Mknod(path, syscall.S_IFSOCK|0o600, 0); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, syscall.Mknod(path, syscall.S_IFSOCK|0o600, 0))
 	if _, err := client.Open(mesh.ArchiveFile, options); !errors.Is(err, syscall.ENXIO) {
 		t.Errorf("Open: err=%v, expected ENXIO", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -13,9 +14,7 @@ func TestCheckpointFileIsSyncedWithItsDirectory(t *testing.T) {
 	t.Parallel()
 	testprogram.Require(t, "strace")
 	executable, err := os.Executable()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	trace, err := exec.CommandContext(t.Context(), "strace", "-f", "-y", "-e", "trace=fsync", executable, "-test.run=^TestNewestEpochIsSavedBeforeClose$").CombinedOutput()
 	if err != nil {
 		t.Fatalf("strace: %v\n%s", err, trace)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestListedFilesDoNotHideADuplicate(t *testing.T) {
@@ -19,9 +20,7 @@ func TestListedFilesDoNotHideADuplicate(t *testing.T) {
 		epoch := mesh.Publish(copies)
 		mesh.Publish(map[string][]byte{"backup": []byte("confidential")})
 		files, err := publisher.PlanRetirement(t.Context(), "study", client.RetireOptions{Recursive: true, Epoch: epoch})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		duplicates, err := reader.FindDuplicates(t.Context(), files, "")
 		if copyCount == protocol.MaxScannedVersionCount && err != nil { // The search is complete after the retirement.
 			if _, err := publisher.Retire(t.Context(), files, "withdrawn"); err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -78,9 +79,7 @@ func keepSeeds(t *testing.T, mesh *apitest.Mesh, seedCount int) {
 		file.ServerURLs, mesh.ArchiveFile = file.ServerURLs[:seedCount], mesh.ArchiveFile+".short"
 		err = file.Save(mesh.ArchiveFile)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 }
 
 func TestAliasesOfOneMirrorFailNoRead(t *testing.T) {
@@ -139,9 +138,7 @@ func TestSignedURLsDecideADisputedDirectory(t *testing.T) {
 	var attestations protocol.Attestations
 	for index, server := range mesh.Servers {
 		signed, err := attestation.Sign(mesh.Source.Archive.ServerKeys[index], mesh.Source.Archive.ID, attestation.Statement{UnixMilli: time.Now().UnixMilli(), PublicURL: server.URL})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		attestations.Attestations = append(attestations.Attestations, signed.Signed())
 	}
 	mesh.Servers[1].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
@@ -203,9 +200,7 @@ func TestLongRegionIsNeitherSentNorSaved(t *testing.T) {
 		}
 	}
 	checkRead(t, reader, "file", []byte("data"))
-	if err := reader.Close(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, reader.Close())
 	saved, err := os.ReadFile(filepath.Join(options.StateDirectory, reader.ArchiveID().String()+".checkpoint"))
 	if err != nil || bytes.Contains(saved, []byte(region)) {
 		t.Errorf("the checkpoint file has byteCount=%d and err=%v, expected no false region", len(saved), err)

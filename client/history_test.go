@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // readFork returns the options of a client that has read epoch 3 of a fork, and another history with as many epochs.
@@ -64,9 +65,7 @@ func TestCrossedQueryDoesNotMoveTheClientToAnotherHistory(t *testing.T) {
 		}
 		reader := openReader(t, original, client.Options{})
 		otherURL, err := url.Parse(other.Servers[0].URL)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		hasArrived, mayAnswer := make(chan struct{}), make(chan struct{})
 		signalArrival := sync.OnceFunc(func() { close(hasArrived) })
 		original.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, handler http.Handler) {

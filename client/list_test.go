@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestListingsSpanSeveralAnswersAndEpochs(t *testing.T) {
@@ -29,9 +30,7 @@ func TestListingsSpanSeveralAnswersAndEpochs(t *testing.T) {
 
 	var actual []string
 	for file, err := range reader.Walk(t.Context(), "", 0) {
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		actual = append(actual, file.Path)
 		if len(actual) == 1 {
 			mesh.Publish(map[string][]byte{"wide/later": {4}})
@@ -118,9 +117,7 @@ func TestLongListingHasConcurrentPartsAndSurvivesAServerThatOmitsPages(t *testin
 	})
 	reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
 	for _, err := range reader.Walk(t.Context(), "tree", 0) {
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		break
 	}
 	if actual := mesh.QueryBytes.Load(); actual > 3*protocol.ShortAnswerPageBytes || partCount.Load() > 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestFormat1PurgeHasNoEffectOnALaterRetirement(t *testing.T) {
@@ -28,9 +29,7 @@ func TestFormat1PurgeHasNoEffectOnALaterRetirement(t *testing.T) {
 		}
 		reader := openReader(t, mesh, client.Options{})
 		members, err := reader.FetchMembership(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if hasEffect, err := reader.HasEffect(t.Context(), members, purge.ConvertChange()); err != nil || hasEffect != isPurged {
 			t.Errorf("HasEffect = %t, %v; expected %t", hasEffect, err, isPurged)
 		}

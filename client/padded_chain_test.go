@@ -10,15 +10,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestArchiveFileHasOnlyVerifiedTransitions(t *testing.T) {
 	mesh := apitest.Start(t, 1)
 	mesh.Publish(map[string][]byte{"file": {1}})
 	expected, err := openReader(t, mesh, client.Options{}).FetchArchiveFile(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	mesh.Servers[0].SetFault(apitest.RewriteBody(func(request *http.Request, body []byte) []byte {
 		chain, err := signing.Decode[certificate.Chain](body)
 		if request.URL.Path != protocol.ChainRoute || err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestConcurrentReadsShareTheLookupThatFindsNoCertificate(t *testing.T) {
@@ -72,9 +73,7 @@ func TestFailedReadDoesNotPollWhileEveryServerIsDown(t *testing.T) {
 	mesh.Publish(map[string][]byte{"file": []byte("data")})
 	reader := openReader(t, mesh, client.Options{})
 	file, err := reader.Resolve(t.Context(), "file", 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var pollRequestCount atomic.Int32
 	for _, server := range mesh.Servers {
 		server.SetFault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestMirrorOfAPublicArchiveCannotNameAPrivateHost(t *testing.T) {
@@ -64,13 +65,9 @@ func readWithFalseHint(t *testing.T, hintURL string) {
 		}
 	}))
 	archive, err := trustfile.Load(mesh.ArchiveFile)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	archive.ServerURLs, archive.ServerRegions = []string{"http://public..invalid"}, nil // The empty label prevents a DNS query.
-	if err := archive.Save(mesh.ArchiveFile); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, archive.Save(mesh.ArchiveFile))
 	reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
 	// The lookup of a whole file returns its bytes, so that read would use no hint.
 	var body strings.Builder

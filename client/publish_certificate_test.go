@@ -8,6 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestReplacedPublicationHasAManifestRootAndACertificate(t *testing.T) {
@@ -18,9 +19,7 @@ func TestReplacedPublicationHasAManifestRootAndACertificate(t *testing.T) {
 		newPublishStep("table", "other")(mesh)
 	})
 	result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{Replace: true})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	expected := <-savedHeaders
 	if result.Epoch.Number != expected.Epoch || result.Epoch.ManifestRoot != expected.ManifestRoot {
 		t.Errorf("epoch=%+v, expected that of header=%+v", result.Epoch, expected)
@@ -30,9 +29,7 @@ func TestReplacedPublicationHasAManifestRootAndACertificate(t *testing.T) {
 	if err == nil {
 		err = json.Unmarshal(encoded, &file)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if finding, err := file.Verify(); err != nil || finding.ManifestRoot != expected.ManifestRoot {
 		t.Errorf("Verify = %+v, %v; expected manifestRoot=%s", finding, err, expected.ManifestRoot)
 	}
@@ -44,9 +41,7 @@ func TestSaveCertificateOfAnEpochBetweenChangesOfVoters(t *testing.T) {
 	mesh.Publish(map[string][]byte{"file": {1}})
 	reader := openReader(t, mesh, client.Options{})
 	entry, _, err := mesh.Source.Tree().Latest("file")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	files := []client.PublishedFile{{Path: "file", Size: 1, BLAKE3: entry.Object.ID, SHA256: entry.Object.SHA256}}
 	removeOperator(mesh, 5)
 	removeOperator(mesh, 4)

@@ -21,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // abandonedChangeFixture is a mesh with an undecided change, which no server reports.
@@ -61,9 +62,7 @@ func (f *abandonedChangeFixture) isChangeValid() bool {
 func publishStoredFile(t *testing.T, publisher *client.Publisher, options client.PublishOptions) (epoch uint64) {
 	t.Helper()
 	result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("directory/file", storedText)}, options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return result.Epoch.Number
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // startContendedMesh is startWritableMesh with another publisher, who acts before and after the first change that has operations.
@@ -148,9 +149,7 @@ func TestPublishFailsIfTheSourceGrowsAfterItWasHashed(t *testing.T) {
 	for _, canSeek := range []bool{false, true} {
 		mesh, _, publisher := startWritableMesh(t, certifyChange)
 		path := filepath.Join(t.TempDir(), "log")
-		if err := os.WriteFile(path, []byte(storedText), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, []byte(storedText), 0o600))
 		var openCount, uploadCount atomic.Int32
 		file := newSourceFile("log", storedText)
 		file.Open = func() (io.ReadCloser, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func newDirectoryUpdate() []client.SourceFile {
@@ -113,9 +114,7 @@ func TestWriterOfExcludedPathsLetsNoDirectoryMix(t *testing.T) {
 		t.Fatalf("Publish = %v, expected ErrConflict", err)
 	}
 	_, isSaved, err := mesh.Source.Current().Tree.Latest("directory/new")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if isSaved {
 		t.Error("a file of the publish that reported a conflict is saved")
 	}

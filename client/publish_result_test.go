@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestPublishDescribesItsEpochAfterAShortOutage(t *testing.T) {
@@ -37,9 +38,7 @@ func TestPublishDescribesItsEpochAfterAShortOutage(t *testing.T) {
 		})
 	}
 	result, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("added", storedText)}, client.PublishOptions{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if outageStart.Load() == nil || result.Epoch.ManifestRoot != *expectedRoot.Load() {
 		t.Errorf("epoch=%+v after outageStart=%v, expected an outage and root=%s", result.Epoch, outageStart.Load(), expectedRoot.Load())
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestColdReadOnASlowLinkDoesNotHedgeEachSegment(t *testing.T) {
@@ -57,9 +58,7 @@ func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {
 			return err
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, reads.Wait())
 	// The margin is for the holder map, and for reads that ask for further mirrors on a busy machine.
 	if actual := mesh.QueryCount.Load(); actual > maxQueryCount {
 		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, maxQueryCount)
@@ -86,9 +85,7 @@ func TestBacklogOfReadsByHashSendsABoundedNumberOfLookups(t *testing.T) {
 			return err
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, reads.Wait())
 	if actual := mesh.QueryCount.Load(); actual > maxQueryCount {
 		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, maxQueryCount)
 	}

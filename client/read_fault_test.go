@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -125,9 +126,7 @@ func TestClientNeverReturnsToOlderEpoch(t *testing.T) {
 	if _, err := first.Refresh(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if err := first.Close(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, first.Close())
 	mesh.Servers[1].Kill()
 	_ = checkReadError(t, openReader(t, mesh, options), "file", client.ErrUnavailable)
 

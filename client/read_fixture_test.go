@@ -16,14 +16,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func openReader(t testing.TB, mesh *apitest.Mesh, options client.Options) *client.Client {
 	t.Helper()
 	reader, err := client.Open(mesh.ArchiveFile, options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := reader.Close(); err != nil {
 			t.Error(err)
@@ -84,9 +83,7 @@ func warmUp(t testing.TB, mesh *apitest.Mesh, reader *client.Client, reference s
 func collectValues[T any](t testing.TB, sequence iter.Seq2[T, error]) (values []T) {
 	t.Helper()
 	for value, err := range sequence {
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		values = append(values, value)
 	}
 	return values

@@ -18,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // stallTimeout is the client's limit for one silent request. A read that waits for it has failed.
@@ -72,9 +73,7 @@ func TestRetiredFileIsReportedWhileAHolderIsPaused(t *testing.T) {
 	mesh.Publish(map[string][]byte{"file": []byte("old")})
 	reader := openReader(t, mesh, client.Options{})
 	file, err := reader.Resolve(t.Context(), "file", 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	mesh.Source.Retire("withdrawn", "file")
 	mesh.Servers[0].SetFault(pauseRequest)
 	ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)

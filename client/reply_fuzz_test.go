@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // replaceReply makes server answer every request for route with body, and counts those requests.
@@ -35,9 +36,7 @@ func FuzzStatusNamesOnlyTheVerifiedEpoch(f *testing.F) {
 	mesh := apitest.Start(f, 1)
 	mesh.Publish(map[string][]byte{"file": {1}})
 	expected, err := mesh.Servers[0].Handler.BuildStatus()
-	if err != nil {
-		f.Fatal(err)
-	}
+	require.NoError(f, err)
 	for _, edit := range []func(*client.Status){
 		func(*client.Status) {},
 		func(status *client.Status) { status.Epoch++ },
@@ -98,9 +97,7 @@ func FuzzChangeReplyAloneNeverConfirmsAChange(f *testing.F) {
 		requestCount := replaceReply(mesh.Servers[0], protocol.ChangesRoute, reply)
 		publisher := openReader(t, mesh, client.Options{}).NewPublisher(mesh.Source.Archive.PublisherKey)
 		files, err := publisher.PlanRetirement(t.Context(), "file", client.RetireOptions{DryRun: true})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		// On a loaded machine the timeout may end before the first request.
 		for publisher.Timeout = 5 * time.Millisecond; requestCount.Load() == 0; publisher.Timeout *= 2 {
 			if result, err := publisher.Retire(t.Context(), files, "test"); err == nil || publisher.Timeout > time.Minute {

@@ -22,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/sitecache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // testSite is a mesh with a site cache.
@@ -39,9 +40,7 @@ type testSite struct {
 func newCache(t *testing.T, reader *client.Client, directory string) *client.Cache {
 	t.Helper()
 	cache, err := client.NewCache(reader, client.CacheOptions{Directory: directory})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return cache
 }
 
@@ -134,9 +133,7 @@ func TestSiteCacheServesBytesThatAnotherProcessCachedWithoutProofs(t *testing.T)
 	s := startSite(t, directory)
 	for path, reader := range map[string]*client.Client{"large": openReader(t, s.Mesh, client.Options{}), "medium": s.openJob(false)} {
 		snapshot, err := newCache(t, reader, directory).OpenSnapshot(t.Context(), client.SnapshotOptions{})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if actual, err := snapshot.ReadFile(path); err != nil || !bytes.Equal(actual, s.files[path]) {
 			t.Fatalf("ReadFile(%q): length=%d err=%v, expected the file", path, len(actual), err)
 		}
@@ -237,9 +234,7 @@ func TestRetirementErasesTheCachedBytes(t *testing.T) {
 		t.Fatalf("err=%v, or the file is not cached", err)
 	}
 	s.Source.Retire("gone", "medium")
-	if err := readFile("large"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, readFile("large"))
 	for deadline := time.Now().Add(10 * time.Second); isOnDisk("medium"); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the retired file is still in the cache")
@@ -257,9 +252,7 @@ func TestCachedFileIsReadDuringAnOutageAfterOneWait(t *testing.T) {
 	if err == nil {
 		_, err = s.cache.ReadFile(t.Context(), file, client.Range{}, io.Discard)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, server := range s.Servers {
 		server.SetFault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) { <-request.Context().Done() })
 	}

@@ -17,14 +17,13 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func openSnapshot(t *testing.T, mesh *apitest.Mesh, options client.SnapshotOptions) *client.Snapshot {
 	t.Helper()
 	snapshot, err := openReader(t, mesh, client.Options{}).OpenSnapshot(t.Context(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return snapshot
 }
 
@@ -74,9 +73,7 @@ func TestLargeSnapshotFileIsReadInAnyOrder(t *testing.T) {
 	expected := generateBytes(5<<20 + 17)
 	mesh.Publish(map[string][]byte{"large": expected})
 	opened, err := openSnapshot(t, mesh, client.SnapshotOptions{}).Open("large")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	file := opened.(interface {
 		io.ReadSeekCloser
 		io.ReaderAt

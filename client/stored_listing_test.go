@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestStoredListingDownloadsOnlyWhatHasChanged(t *testing.T) {
@@ -20,9 +21,7 @@ func TestStoredListingDownloadsOnlyWhatHasChanged(t *testing.T) {
 	measureWalk := func() int64 {
 		reader, before := openReader(t, mesh, options), mesh.QueryBytes.Load()
 		snapshot, err := reader.OpenSnapshot(t.Context(), client.SnapshotOptions{Directory: "tree"})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		listed := collectValues(t, snapshot.Walk(t.Context(), client.Selection{}))
 		if !slices.EqualFunc(listed, slices.Sorted(maps.Keys(files)), func(file client.File, path string) bool {
 			return file.Path == path && file.BLAKE3 == content.DescribeBytes(files[path]).ID

@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestVersionsListsOneEpochDuringAnUpdate(t *testing.T) {
@@ -34,9 +35,7 @@ func TestVersionsListsOneEpochDuringAnUpdate(t *testing.T) {
 			mesh.Publish(map[string][]byte{version.Path: []byte("new"), lastPath: []byte("new")})
 			_, err = reader.Refresh(t.Context())
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		stateCounts[version.State]++
 	}
 	if len(stateCounts) != 1 || stateCounts[client.StateLive] != len(files) {
@@ -62,9 +61,7 @@ func listLastVersionDuringChange(t *testing.T, mesh *apitest.Mesh, change func()
 			change()
 			_, err = reader.Refresh(t.Context())
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if version.Path != last.Path {
 			last = version
 		}

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestOutputPathFollowsALinkBeforeItsParent(t *testing.T) {
@@ -33,9 +35,7 @@ func TestAbsolutePathLeavesALinkAsTheSystemDoes(t *testing.T) {
 	if err == nil {
 		err = os.Symlink("scratch/project", root+"/link")
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Chdir(root + "/link")
 	for path, expected := range map[string]string{
 		"../data": root + "/scratch/data", "..": root + "/scratch", "..data": root + "/link/..data", root + "/link/../a/": root + "/scratch/a", "/../a": "/a", "/..": "/",

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestOutputOptionsKeepPipesAndLinks(t *testing.T) {
@@ -17,21 +19,13 @@ func TestOutputOptionsKeepPipesAndLinks(t *testing.T) {
 	for _, arguments := range [][]string{{"export", "sha256sum", "-o"}, {"operator", "invite"}, {"get", "file", "-o"}} {
 		directory := t.TempDir()
 		pipePath, linkPath := filepath.Join(directory, "pipe"), filepath.Join(directory, "link")
-		if err := syscall.Mkfifo(pipePath, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
 		pipe, err := os.OpenFile(pipePath, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		// The link stands for /dev/stdout when standard output is a regular file.
 		redirected, err := os.Create(filepath.Join(directory, "redirected"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := os.Symlink(fmt.Sprintf("/dev/fd/%d", redirected.Fd()), linkPath); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
+		require.NoError(t, os.Symlink(fmt.Sprintf("/dev/fd/%d", redirected.Fd()), linkPath))
 		for path, reader := range map[string]*os.File{pipePath: pipe, linkPath: redirected} {
 			f.run(exitSuccess, append(arguments, path)...)
 			data, err := io.ReadAll(reader)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func (f readerFixture) writeSourceFiles(files map[string]string) {
@@ -73,9 +74,7 @@ func TestSourceThatIsRewrittenAfterTheListingCannotBeOpened(t *testing.T) {
 func TestChecksumListRefusesALinkToAnExcludedFile(t *testing.T) {
 	t.Chdir(t.TempDir())
 	list := fmt.Appendf(nil, "%x  latest/secret\n", sha256.Sum256(nil))
-	if err := errors.Join(os.Mkdir("v1", 0o755), os.WriteFile("v1/secret", nil, 0o644), os.Symlink("v1", "latest"), os.WriteFile("SHA256SUMS", list, 0o644)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(os.Mkdir("v1", 0o755), os.WriteFile("v1/secret", nil, 0o644), os.Symlink("v1", "latest"), os.WriteFile("SHA256SUMS", list, 0o644)))
 	for pattern, isRefused := range map[string]bool{"/v1/secret": true, "/v1/other": false, "secret": false} {
 		tree, err := publishFlags{checksumList: "SHA256SUMS", filter: source.Filter{Patterns: []string{pattern}}}.openSource(t.Context(), ".", new(progress))
 		if err == nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // readerFixture runs reader commands in an empty working directory.
@@ -86,9 +87,7 @@ func (f readerFixture) checkTree(directory string, expected map[string][]byte) {
 
 func (f readerFixture) checkNoError(err error) {
 	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 }
 
 func (f readerFixture) publishUnder(directory string, files map[string][]byte) {

@@ -28,16 +28,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/saveproof"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const waitTimeout = 3 * time.Minute
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // reservedAddresses holds every address that reserveAddress has returned.
 var reservedAddresses sync.Map
@@ -47,8 +41,8 @@ var reservedAddresses sync.Map
 func reserveAddress(t *testing.T) string {
 	for {
 		listener, err := net.Listen("tcp", "127.0.0.2:0")
-		requireSuccess(t, err)
-		requireSuccess(t, listener.Close())
+		require.NoError(t, err)
+		require.NoError(t, listener.Close())
 		if _, isReserved := reservedAddresses.LoadOrStore(listener.Addr().String(), true); !isReserved {
 			return listener.Addr().String()
 		}
@@ -73,17 +67,17 @@ func waitForBody(ctx context.Context, t *testing.T, url string) []byte {
 func startServer(ctx context.Context, t *testing.T, directory string) config.Config {
 	configPath := filepath.Join(directory, "config.toml")
 	settings, err := config.Load(configPath)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	settings.Public.Listen, settings.Peer.Listen, settings.Admin.Listen = reserveAddress(t), reserveAddress(t), reserveAddress(t)
 	settings.Public.URL, settings.Peer.Address = "http://"+settings.Public.Listen, settings.Peer.Listen
-	requireSuccess(t, os.WriteFile(configPath, settings.Encode(), 0o600))
+	require.NoError(t, os.WriteFile(configPath, settings.Encode(), 0o600))
 	archive, err := trustfile.Load(settings.ArchiveFile)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	archive.ServerURLs = []string{settings.Public.URL}
-	requireSuccess(t, archive.Save(settings.ArchiveFile))
+	require.NoError(t, archive.Save(settings.ArchiveFile))
 	stopped := make(chan error, 1)
 	go func() { stopped <- node.Run(ctx, configPath, node.Options{LogOutput: t.Output()}) }()
-	t.Cleanup(func() { requireSuccess(t, <-stopped) })
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
 	waitForBody(ctx, t, "http://"+settings.Admin.Listen+"/readyz")
 	return settings
 }
@@ -97,13 +91,13 @@ func TestStoredDataOpensWhole(t *testing.T) {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
-			requireSuccess(t, os.CopyFS(directory, os.DirFS(fixture)))
+			require.NoError(t, os.CopyFS(directory, os.DirFS(fixture)))
 			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 			defer cancel()
 			settings := startServer(ctx, t, directory)
 			archive, err := client.Open(settings.ArchiveFile, client.Options{})
-			requireSuccess(t, err)
-			defer func() { requireSuccess(t, archive.Close()) }()
+			require.NoError(t, err)
+			defer func() { require.NoError(t, archive.Close()) }()
 			checkSavedFiles(ctx, t, archive, directory)
 			checkEvidence(ctx, t, archive, directory, settings.Public.URL)
 			if !slices.Contains(format1Fixtures, filepath.Base(fixture)) {
@@ -121,7 +115,7 @@ func TestStoredDataOpensWhole(t *testing.T) {
 
 func checkSavedFiles(ctx context.Context, t *testing.T, archive *client.Client, directory string) {
 	var certificate saveproof.File
-	requireSuccess(t, textfile.ReadJSON(filepath.Join(directory, "certificate.json"), saveproof.MaxFileBytes, saveproof.Format, &certificate))
+	require.NoError(t, textfile.ReadJSON(filepath.Join(directory, "certificate.json"), saveproof.MaxFileBytes, saveproof.Format, &certificate))
 	finding, err := certificate.Verify()
 	if err != nil || finding.ArchiveID != archive.ArchiveID() {
 		t.Fatalf("Verify = %+v, %v", finding, err)
@@ -139,11 +133,11 @@ func checkSavedFiles(ctx context.Context, t *testing.T, archive *client.Client, 
 
 func checkEvidence(ctx context.Context, t *testing.T, archive *client.Client, directory, publicURL string) {
 	data, err := os.ReadFile(filepath.Join(directory, "evidence.json"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	saved, err := evidence.ParseFile(data)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	finding, err := saved.Verify(archive.ArchiveID())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	served, err := evidence.ParseFile(waitForBody(ctx, t, publicURL+"/v1/evidence/"+finding.Server.String()))
 	if err != nil || served.Server() != finding.Server {
 		t.Errorf("the stored evidence is against %s, %v, expected %s", served.Server(), err, finding.Server)
@@ -154,17 +148,17 @@ func checkEvidence(ctx context.Context, t *testing.T, archive *client.Client, di
 // A fixture has no admin key, so only the upgrade from a release's programs changes the format.
 func checkKeys(ctx context.Context, t *testing.T, archive *client.Client, directory string) {
 	change, err := governance.LoadChangeFile(filepath.Join(directory, "change.json"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	_, err = archive.ChangeMembership(ctx, change.ConvertChange())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	key, err := client.LoadKey(filepath.Join(directory, "publisher.key"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	open := func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("new")), nil }
 	members, err := archive.FetchMembership(ctx)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	_, err = archive.NewPublisher(key).Publish(ctx, []client.SourceFile{{Path: "new", Size: 3, Open: open}}, client.PublishOptions{})
 	if members.Format == membership.LatestFormat {
-		requireSuccess(t, err)
+		require.NoError(t, err)
 	} else {
 		requireUpgradeRefusal(t, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -20,12 +21,12 @@ func TestVersionsReplacedInFormat1AreRestoredAfterTheUpgrade(t *testing.T) {
 	state, source := m.State(), t.TempDir()
 	publishVersion := func(suffix string) {
 		for _, name := range []string{"cited", "lost", "names"} {
-			requireSuccess(t, os.WriteFile(filepath.Join(source, name), []byte(name+suffix), 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(source, name), []byte(name+suffix), 0o600))
 		}
 		m.runProduct("publish", source, "--as", "store", "--key", state.PublisherKey, "--replace")
 	}
 	waitForCopies := func(text string) {
-		requireSuccess(t, testnet.WaitForEach(m.newContext(), m.State().Servers, func(server testnet.Server) error {
+		require.NoError(t, testnet.WaitForEach(m.newContext(), m.State().Servers, func(server testnet.Server) error {
 			if !server.HasObject(content.DescribeBytes([]byte(text)).ID) {
 				return fmt.Errorf("no copy of text=%q", text)
 			}
@@ -42,7 +43,7 @@ func TestVersionsReplacedInFormat1AreRestoredAfterTheUpgrade(t *testing.T) {
 			AddedEpoch uint64 `json:"added_epoch"`
 		}
 	}
-	requireSuccess(t, json.Unmarshal([]byte(m.runProduct("versions", "store/cited", "--json")), &versions))
+	require.NoError(t, json.Unmarshal([]byte(m.runProduct("versions", "store/cited", "--json")), &versions))
 	requireRetired := func(path string) {
 		t.Helper()
 		if _, err := m.RunProduct(m.newContext(), "get", path, "--epoch", fmt.Sprint(versions.Versions[0].AddedEpoch), "-o", "-"); err == nil || !strings.Contains(err.Error(), "exit status 4") {
@@ -53,7 +54,7 @@ func TestVersionsReplacedInFormat1AreRestoredAfterTheUpgrade(t *testing.T) {
 	for text, servers := range map[string][]testnet.Server{"lost": state.Servers, "cited": state.Servers[1:]} {
 		id := content.DescribeBytes([]byte(text)).ID.String()
 		for _, server := range servers {
-			requireSuccess(t, os.RemoveAll(filepath.Join(server.DataDirectory, "objects", id[:2], id)))
+			require.NoError(t, os.RemoveAll(filepath.Join(server.DataDirectory, "objects", id[:2], id)))
 		}
 	}
 	m.runProduct("admin", "upgrade", "--key", state.AdminKey, "--yes")

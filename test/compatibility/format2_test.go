@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // format1Fixtures predate regions, old versions and the anchor.
@@ -17,7 +18,7 @@ var format1Fixtures = []string{"version-1", "version-2"}
 
 func checkSettings(ctx context.Context, t *testing.T, archive *client.Client) {
 	members, err := archive.FetchMembership(ctx)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if !members.HasFormat(2) || !slices.Equal(members.Regions, []string{"eu", "us"}) || members.Address == "" {
 		t.Errorf("format=%d regions=%q address=%q, expected format 2, eu and us, and an address", members.Format, members.Regions, members.Address)
 	}
@@ -32,7 +33,7 @@ func checkSettings(ctx context.Context, t *testing.T, archive *client.Client) {
 func checkOldVersions(ctx context.Context, t *testing.T, archive *client.Client) {
 	oldest := map[string]client.Version{}
 	for version, err := range archive.Versions(ctx, "", true) {
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if known, isKnown := oldest[version.Path]; !isKnown || version.AddedEpoch < known.AddedEpoch {
 			oldest[version.Path] = version
 		}
@@ -52,7 +53,7 @@ func checkOldVersions(ctx context.Context, t *testing.T, archive *client.Client)
 // checkAnchor reads the fixture's own file, because a running server rewrites its copy.
 func checkAnchor(t *testing.T, archive *client.Client, fixture string) {
 	anchor, err := trustfile.LoadAnchor(trustfile.GetAnchorPath(filepath.Join(fixture, "server.key")), archive.ArchiveID())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if anchor.Checkpoint.Header.Epoch == 0 {
 		t.Error("the anchor has epoch=0, expected a certified epoch")
 	}

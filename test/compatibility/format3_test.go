@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // fixturesBeforeFormat3 predate former operator keys and the ledger's backup.
@@ -18,16 +19,16 @@ var fixturesBeforeFormat3 = []string{"version-1", "version-2", "version-3"}
 // checkFormat3 opens the ledger and its backup separately, because a server would replace an unreadable one with the other.
 func checkFormat3(ctx context.Context, t *testing.T, fixture string) {
 	archive, err := trustfile.Load(filepath.Join(fixture, "archive.json"))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	directory := t.TempDir()
-	requireSuccess(t, os.CopyFS(directory, os.DirFS(filepath.Join(fixture, "data", "ledger"))))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(fixture, "data", "ledger"))))
 	stored, err := ledger.OpenReadOnly(directory, archive.Genesis, ledger.Options{})
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, stored.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, stored.Close()) }()
 	restored, err := ledger.Open(t.TempDir(), archive.Genesis, ledger.Options{})
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, restored.Close()) }()
-	requireSuccess(t, restored.ImportBackup(ctx, filepath.Join(fixture, "data", "ledger.backup")))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, restored.Close()) }()
+	require.NoError(t, restored.ImportBackup(ctx, filepath.Join(fixture, "data", "ledger.backup")))
 	if actual, expected := restored.Current().Header, stored.Current().Header; actual != expected {
 		t.Errorf("the backup has header=%+v, expected the ledger's %+v", actual, expected)
 	}
@@ -51,22 +52,22 @@ func checkFormat3Members(t *testing.T, members *membership.Membership) {
 // checkFormat3Changes applies every stored change set from the genesis, so the rules must still give each certified header.
 func checkFormat3Changes(t *testing.T, stored *ledger.Ledger) {
 	replayed, err := ledger.Open(t.TempDir(), stored.Genesis(), ledger.Options{})
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, replayed.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, replayed.Close()) }()
 	var cancellationEpochs, preconditionEpochs []uint64
 	for epoch := uint64(1); epoch <= stored.Current().Header.Epoch; epoch++ {
 		certificate, err := stored.Certificate(epoch)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		set, err := stored.ChangeSet(epoch)
-		requireSuccess(t, err)
-		requireSuccess(t, replayed.CheckProposal(certificate.Header, set))
-		requireSuccess(t, replayed.Commit(certificate, set))
+		require.NoError(t, err)
+		require.NoError(t, replayed.CheckProposal(certificate.Header, set))
+		require.NoError(t, replayed.Commit(certificate, set))
 		for _, change := range set {
 			if change.Files == nil {
 				continue
 			}
 			publication, err := change.Files.Publication.Verify(stored.ArchiveID())
-			requireSuccess(t, err)
+			require.NoError(t, err)
 			if publication.IsCancellation {
 				cancellationEpochs = append(cancellationEpochs, epoch)
 			}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -56,24 +57,24 @@ func startReleasedMesh(t *testing.T, operatorCount, serverCount int) *upgradedMe
 	}
 	t.Parallel()
 	directory, err := os.MkdirTemp("", "mirrormesh-upgrade-")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the logs and records are in %s", directory)
 		} else {
-			requireSuccess(t, os.RemoveAll(directory))
+			require.NoError(t, os.RemoveAll(directory))
 		}
 	})
 	m := &upgradedMesh{t: t, releaseDirectory: filepath.Join(directory, "release"), currentDirectory: filepath.Join(directory, "current"), linkPath: filepath.Join(directory, "bin")}
 	runShell(t, `go build -trimpath -o "$1/" ./cmd/...`, m.currentDirectory)
 	runShell(t, `git archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath -buildvcs=false -o "$3/" ./cmd/...`, *releaseRevision, t.TempDir(), m.releaseDirectory)
-	requireSuccess(t, os.Symlink(m.releaseDirectory, m.linkPath))
+	require.NoError(t, os.Symlink(m.releaseDirectory, m.linkPath))
 	m.Network, err = testnet.Up(m.newContext(), testnet.Options{
 		Topology:  testnet.Topology{Seed: *seed, OperatorCount: operatorCount, ServerCount: serverCount, Acceleration: *acceleration, Format: *releaseFormat},
 		Directory: filepath.Join(directory, "mesh"), BinaryDirectory: m.linkPath, Attached: true, Environment: []string{"GOMAXPROCS=2"},
 	})
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, m.Down()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, m.Down()) })
 	return m
 }
 
@@ -88,11 +89,11 @@ func (m *upgradedMesh) newContext() context.Context {
 func (m *upgradedMesh) requireAllStayVerified(phase string) {
 	m.t.Helper()
 	honest, ctx := m.State().Select(testnet.Server.IsResponsive), m.newContext()
-	requireSuccess(m.t, testnet.WaitForState(ctx, honest, honest, testnet.StateVerified))
+	require.NoError(m.t, testnet.WaitForState(ctx, honest, honest, testnet.StateVerified))
 	for deadline := time.Now().Add(2 * m.State().Topology.Policy().PassLifetime); time.Now().Before(deadline); time.Sleep(time.Second) {
 		for _, observer := range honest {
 			reports, err := observer.FetchServers(ctx)
-			requireSuccess(m.t, err)
+			require.NoError(m.t, err)
 			for _, server := range honest {
 				if report := reports[server.ID]; report.State != testnet.StateVerified {
 					m.t.Fatalf("%s: %s reports %s as %+v, expected verified", phase, observer.Name, server.Name, report)
@@ -109,12 +110,12 @@ func (m *upgradedMesh) startRecorder(binaryDirectory string, recorderSeed uint64
 	command := exec.CommandContext(m.t.Context(), filepath.Join(binaryDirectory, testnet.TestnetBinaryName), "record", "--dir", m.Directory(),
 		"--duration", "24h", "--output", path, "--seed", strconv.FormatUint(recorderSeed, 10), "--read-rate", "20", "--files", "64")
 	messages, err := command.StderrPipe()
-	requireSuccess(m.t, errors.Join(err, command.Start()))
+	require.NoError(m.t, errors.Join(err, command.Start()))
 	reader := bufio.NewReader(messages)
 	firstLine, err := reader.ReadString('\n') // It is printed once the first files are saved.
-	requireSuccess(m.t, err)
+	require.NoError(m.t, err)
 	return func() string {
-		requireSuccess(m.t, command.Process.Signal(syscall.SIGTERM))
+		require.NoError(m.t, command.Process.Signal(syscall.SIGTERM))
 		otherLines, err := io.ReadAll(reader)
 		err = errors.Join(err, command.Wait())
 		if err != nil {
@@ -147,15 +148,15 @@ func (m *upgradedMesh) recordWorkload(phase, binaryDirectory string, recorderSee
 // replacePrograms stops every server, and starts each from the current build.
 func (m *upgradedMesh) replacePrograms() {
 	names := testnet.Names(m.State().Servers)
-	requireSuccess(m.t, errors.Join(m.Stop(names...), os.Remove(m.linkPath), os.Symlink(m.currentDirectory, m.linkPath), m.Start(names...)))
-	requireSuccess(m.t, testnet.WaitUntilReady(m.newContext(), m.State().Servers))
+	require.NoError(m.t, errors.Join(m.Stop(names...), os.Remove(m.linkPath), os.Symlink(m.currentDirectory, m.linkPath), m.Start(names...)))
+	require.NoError(m.t, testnet.WaitUntilReady(m.newContext(), m.State().Servers))
 }
 
 // runProduct returns the standard output of a command that must succeed.
 func (m *upgradedMesh) runProduct(arguments ...string) string {
 	m.t.Helper()
 	output, err := m.RunProduct(m.newContext(), arguments...)
-	requireSuccess(m.t, err)
+	require.NoError(m.t, err)
 	return string(output)
 }
 
@@ -172,9 +173,9 @@ func TestUpgradeKeepsEveryFileAndPromise(t *testing.T) {
 	m.recordWorkload("released", m.releaseDirectory, *seed)
 	// A save follows every change that the stopped recorder left pending.
 	sourcePath, certificatePath := filepath.Join(t.TempDir(), "source"), filepath.Join(t.TempDir(), "certificate.json")
-	requireSuccess(t, os.WriteFile(sourcePath, []byte("saved"), 0o600))
+	require.NoError(t, os.WriteFile(sourcePath, []byte("saved"), 0o600))
 	_, err := m.Publish(m.newContext(), sourcePath, "before-upgrade", "--certificate", certificatePath)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	releasedCopy := m.downloadArchive()
 	checkStoredData := func(phase string) {
 		m.requireAllStayVerified(phase)
@@ -185,9 +186,9 @@ func TestUpgradeKeepsEveryFileAndPromise(t *testing.T) {
 	m.replacePrograms()
 	// An empty disk is refilled and a cheat is excluded in the old format.
 	mirrors := m.State().Select(func(server testnet.Server) bool { return !server.Voter })
-	requireSuccess(t, errors.Join(m.Wipe(mirrors[0].Name), m.SetByzantine("equivocate-inventory", mirrors[1].Name)))
-	requireSuccess(t, testnet.WaitForState(m.newContext(), m.State().Select(testnet.Server.IsResponsive), mirrors[1:2], testnet.StateExcluded))
-	requireSuccess(t, m.Kill(mirrors[1].Name))
+	require.NoError(t, errors.Join(m.Wipe(mirrors[0].Name), m.SetByzantine("equivocate-inventory", mirrors[1].Name)))
+	require.NoError(t, testnet.WaitForState(m.newContext(), m.State().Select(testnet.Server.IsResponsive), mirrors[1:2], testnet.StateExcluded))
+	require.NoError(t, m.Kill(mirrors[1].Name))
 	checkStoredData("new programs")
 	_, err = m.Publish(m.newContext(), sourcePath, "refused")
 	requireUpgradeRefusal(t, err)
@@ -209,9 +210,9 @@ func isInterruptedWrite(event history.Event, stopTime time.Time) bool {
 // while its own server restarts, so the checker alone judges those.
 func requireNoFailure(t *testing.T, recordPath string, stopTime time.Time) {
 	data, err := os.ReadFile(recordPath)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	record, err := history.Parse(bytes.NewReader(data))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	readCount, writeCount := 0, 0
 	for _, event := range record.Events {
 		if read := event.Read; read != nil && read.Client != "" {

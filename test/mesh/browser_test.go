@@ -14,6 +14,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testbrowser"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
@@ -49,9 +50,7 @@ func TestBrowserAndGDALReadDirectlyAndBehindAProxy(t *testing.T) {
 		resolverRules := "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
 		for _, mirror := range mesh.State().Servers {
 			mirrorURL, err := url.Parse(mirror.PublicURL)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			resolverRules += ", EXCLUDE " + mirrorURL.Hostname()
 		}
 		tab := testbrowser.Start(t, chromedp.Flag("host-resolver-rules", resolverRules),

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/benchmark"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
@@ -122,9 +123,7 @@ func requireNoNetworkLeft(t *testing.T, directory string) {
 
 func TestTheDemoReportsEachEventAndCleansUp(t *testing.T) {
 	directory := prepareTest(t)
-	if err := dataset.Write(directory, dataset.Plan(1, "source", 300, dataset.FixedSize(3000))); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, dataset.Write(directory, dataset.Plan(1, "source", 300, dataset.FixedSize(3000))))
 	output, exitCode := runTestnet(t, directory, "demo", filepath.Join(directory, "source"), "--accelerate", strconv.Itoa(*acceleration))
 	for _, expected := range []string{"Valid save certificate", "caught", "Valid evidence", "not excluded", "repaired", "0 failed, 0 wrong bytes", "every promise held"} {
 		if exitCode != 0 || !strings.Contains(output, expected) {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -98,9 +99,7 @@ func prepareTest(t *testing.T) string {
 	t.Parallel()
 	directory, err := os.MkdirTemp(selectParentDirectory(), "mirrormesh-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	err = errors.Join(err, buildBinaries())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the logs are in %s", directory)
@@ -151,9 +150,7 @@ func (m *testMesh) startServers() {
 
 func (m *testMesh) require(err error) {
 	m.t.Helper()
-	if err != nil {
-		m.t.Fatal(err)
-	}
+	require.NoError(m.t, err)
 }
 
 // newContext bounds one step that has no promised deadline: 2 minutes of real time, plus 60 audit

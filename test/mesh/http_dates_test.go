@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/docs/manual"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -18,9 +19,7 @@ import (
 func findManualCommand(t *testing.T, task, baseURL string) []string {
 	t.Helper()
 	words, err := manual.FindCommand(task)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return strings.Fields(strings.NewReplacer("URL", baseURL, "DIRECTORY", "tree", "OUTPUT", "tree").Replace(strings.Join(words, " ")))
 }
 

@@ -18,6 +18,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
@@ -134,9 +135,7 @@ func startReplacingProxy(t *testing.T, baseURL string, replace func()) string {
 		return &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
 	}
 	target, err := url.Parse(baseURL)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return startProxy(target).String()
 }
 

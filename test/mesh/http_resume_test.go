@@ -17,6 +17,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
@@ -27,9 +28,7 @@ const resumedPieceBytes = 1 << 20
 // and then closes the connection, once. To a client, the file is replaced at that moment.
 func startInterruptingProxy(t *testing.T, serverURL string, earlierPrefix []byte) string {
 	target, err := url.Parse(serverURL)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var hasInterrupted atomic.Bool
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ModifyResponse = func(response *http.Response) error {

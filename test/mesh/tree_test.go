@@ -19,6 +19,7 @@ import (
 
 	"lukechampine.com/blake3"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -37,9 +38,7 @@ func buildAwkwardTree(t *testing.T) map[string][]byte {
 	for _, size := range []int64{1, 1023, 1024, 1025, 16383, 16384, 16385, 8<<20 + 1} {
 		file := dataset.File{Path: fmt.Sprintf("sizes/%d", size)}
 		data, err := io.ReadAll(file.NewReader(0, size))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		tree[file.Path] = data
 	}
 	return tree

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history/recorder"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -23,8 +24,8 @@ func TestDeadlinesHoldUnderLastingFaults(t *testing.T) {
 		faults.startCheat(t.Context(), 2)
 	}
 	faults.applyFault(t.Context(), "kill", network.Kill, faults.selectServers(3, 4), 0)
-	requireSuccess(t, testnet.Sleep(t.Context(), faultDuration))
-	requireSuccess(t, faults.checkProcesses())
+	require.NoError(t, testnet.Sleep(t.Context(), faultDuration))
+	require.NoError(t, faults.checkProcesses())
 	_, report := recording.stopAndRequireNoViolation(t)
 	// P4 need not have a case: repairs can finish before any count falls below 4.
 	for _, promise := range []string{history.PromiseExclusion, history.PromiseCheats, history.PromiseHolderCredit} {

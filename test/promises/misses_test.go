@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history/recorder"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -21,8 +22,8 @@ func TestCertificateOfALaggingServerHidesNoSavedFile(t *testing.T) {
 	defer cancel()
 	slowNames := testnet.Names(network.State().Select(func(server testnet.Server) bool { return !server.Voter }))
 	// The first impairment restarts a server, which would take minutes with a slow disk. This one has no effect.
-	requireSuccess(t, network.Impair("none", slowNames...))
-	requireSuccess(t, testnet.WaitUntilReady(ctx, network.State().Servers))
+	require.NoError(t, network.Impair("none", slowNames...))
+	require.NoError(t, testnet.WaitUntilReady(ctx, network.State().Servers))
 	finishedCount, probesDone := 0, make(chan struct{})
 	recording := startRecording(t, network, "record.jsonl", recorder.Options{
 		Seed: *seed, ReadsPerSecond: 1, WritesPerSecond: 0.001, FileCount: 1, ObserverCount: 1,
@@ -33,13 +34,13 @@ func TestCertificateOfALaggingServerHidesNoSavedFile(t *testing.T) {
 			}
 		},
 	})
-	requireSuccess(t, network.Impair("slow-disk", slowNames...))
+	require.NoError(t, network.Impair("slow-disk", slowNames...))
 	select {
 	case <-probesDone:
 	case <-ctx.Done():
 		t.Errorf("fewer than probeCount=%d miss probes finished: %v", probeCount, ctx.Err())
 	}
-	requireSuccess(t, network.Impair("", slowNames...))
+	require.NoError(t, network.Impair("", slowNames...))
 	record, _ := recording.stopAndRequireNoViolation(t)
 	readCount := countLaggingReads(record)
 	t.Logf("readCount=%d at lagging servers", readCount)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history/recorder"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -42,7 +43,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for range *cycleCount {
 		faults.runCycle(t.Context())
 	}
-	requireSuccess(t, faults.checkProcesses())
+	require.NoError(t, faults.checkProcesses())
 	recording.stopAndCheck(t)
 }
 
@@ -56,7 +57,7 @@ type recording struct {
 // startRecording returns when the recorder's first files are saved.
 func startRecording(t *testing.T, network *testnet.Network, fileName string, options recorder.Options) recording {
 	file, err := os.Create(filepath.Join(network.Directory(), fileName))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	ready, done := make(chan struct{}), make(chan struct{})
 	// Shared paths add several epochs a second, which would leave a slow disk too far behind to answer a miss probe.
@@ -85,13 +86,13 @@ func startRecording(t *testing.T, network *testnet.Network, fileName string, opt
 
 // stopAndRequireNoViolation ends the record, and returns it with its report.
 func (r recording) stopAndRequireNoViolation(t *testing.T) (history.Record, *history.Report) {
-	requireSuccess(t, r.stop())
+	require.NoError(t, r.stop())
 	data, err := os.ReadFile(r.path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	record, err := history.Parse(bytes.NewReader(data))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	report, err := history.Check([]history.Record{record}, nil)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	t.Logf("%s\n%s", r.path, report)
 	if err := report.Err(); err != nil {
 		t.Error(err)
@@ -132,10 +133,10 @@ func startNetwork(t *testing.T, topology testnet.Topology, directory string) *te
 		if err != nil {
 			directory, err = os.MkdirTemp("", "mirrormesh-promises-")
 		}
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() {
 			if !t.Failed() {
-				requireSuccess(t, testnet.RemoveDirectory(directory))
+				require.NoError(t, testnet.RemoveDirectory(directory))
 			}
 		})
 	}
@@ -145,14 +146,7 @@ func startNetwork(t *testing.T, topology testnet.Topology, directory string) *te
 	network, err := testnet.Up(ctx, testnet.Options{
 		Topology: topology, Directory: directory, BinaryDirectory: binaries, Attached: true, Environment: []string{"GOMAXPROCS=2"},
 	})
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, network.Down()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, network.Down()) })
 	return network
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

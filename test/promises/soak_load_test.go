@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/scale"
@@ -149,7 +150,7 @@ func checkArchive(t *testing.T, network *testnet.Network, archive scale.Archive,
 	for index := range archive.FileCount {
 		file := archive.DescribeFile(index)
 		object, err := content.Describe(file.NewReader(0, file.Size))
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		savedIDs[object.ID.String()] = true
 		if digests[strings.TrimPrefix(file.Path, prefix+"/")] == file.ComputeSHA256(0, file.Size) {
 			matchCount++

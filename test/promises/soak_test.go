@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history/recorder"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -49,7 +50,7 @@ func TestSoak(t *testing.T) {
 	}
 	network := startNetwork(t, topology, *outputDirectory)
 	ctx, archives := t.Context(), planArchives()
-	requireSuccess(t, populateArchive(t, network, archives[0]))
+	require.NoError(t, populateArchive(t, network, archives[0]))
 	var recordings []recording
 	for index := range uint64(recorderCount) {
 		recordings = append(recordings, startRecording(t, network, fmt.Sprintf("record-%d.jsonl", index), recorder.Options{
@@ -78,7 +79,7 @@ func TestSoak(t *testing.T) {
 		t.Error(err)
 	}
 	// The checker judges the final reads only if every honest server answered the last sweeps.
-	requireSuccess(t, testnet.Sleep(ctx, 20*time.Second))
+	require.NoError(t, testnet.Sleep(ctx, 20*time.Second))
 
 	savedIDs := map[string]bool{}
 	for _, recording := range recordings {
@@ -101,7 +102,7 @@ func TestSoak(t *testing.T) {
 	for _, violation := range violations {
 		t.Error(violation)
 	}
-	requireSuccess(t, faults.checkProcesses())
+	require.NoError(t, faults.checkProcesses())
 }
 
 // mountServerDirectories gives each server a file system of its own. Linux serializes the renames
@@ -116,8 +117,8 @@ func mountServerDirectories(t *testing.T, topology testnet.Topology) {
 			name = fmt.Sprintf("sybil-%03d", index)
 		}
 		directory := filepath.Join(*outputDirectory, "servers", name)
-		requireSuccess(t, os.MkdirAll(filepath.Dir(directory), 0o755))
-		requireSuccess(t, os.Mkdir(directory, 0o755))
+		require.NoError(t, os.MkdirAll(filepath.Dir(directory), 0o755))
+		require.NoError(t, os.Mkdir(directory, 0o755))
 		if output, err := exec.Command("mount", "-t", "tmpfs", "soak", directory).CombinedOutput(); err != nil {
 			t.Fatalf("mount %s: %v: %s", directory, err, output)
 		}

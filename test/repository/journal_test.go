@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const journalIndexPath = "journal/README.md"
@@ -17,9 +19,7 @@ var indexRowPattern = regexp.MustCompile(`^\| \[[\w-]+\]\(([\w-]+\.md)\) \| [^|]
 
 func TestJournalIndexListsEveryEntry(t *testing.T) {
 	index, err := fs.ReadFile(repositoryDirectory, journalIndexPath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	listedNames, needsStatus := []string{path.Base(journalIndexPath)}, false
 	for line := range strings.Lines(string(index)) {
 		if strings.HasPrefix(line, "| Entry |") {
@@ -30,9 +30,7 @@ func TestJournalIndexListsEveryEntry(t *testing.T) {
 		}
 	}
 	entryPaths, err := fs.Glob(repositoryDirectory, "journal/*.md")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, entryPath := range entryPaths {
 		if !slices.Contains(listedNames, path.Base(entryPath)) {
 			t.Errorf(`%s has no valid row in %s: add one, with the status "Current" or "Superseded by [ENTRY]" for a design decision, `+

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var (
@@ -41,17 +42,13 @@ func listExpectedFailures(t *testing.T) (testNames []string) {
 		testNames = append(testNames, listCapturedNames(pattern, string(text))...)
 		return err
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return testNames
 }
 
 func TestPageOfKnownIssuesListsExactlyTheExpectedFailures(t *testing.T) {
 	page, err := fs.ReadFile(repositoryDirectory, knownissue.PagePath)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	listed, marked := listCapturedNames(listedTestPattern, string(page)), listExpectedFailures(t)
 	for line := range strings.Lines(string(page)) {
 		if strings.HasPrefix(line, "- ") && !listedTestPattern.MatchString(line) {

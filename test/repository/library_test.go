@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // listExposedTypes returns the types that the declaration of object shows to another module.
@@ -48,9 +50,7 @@ func TestTheLibraryExposesNoInternalType(t *testing.T) {
 		path, exportFile, _ := strings.Cut(strings.TrimSpace(line), " ")
 		openExportFile := func(string) (io.ReadCloser, error) { return os.Open(exportFile) }
 		library, err := importer.ForCompiler(token.NewFileSet(), "gc", openExportFile).Import(path)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		for _, name := range library.Scope().Names() {
 			for _, exposed := range listExposedTypes(library.Scope().Lookup(name)) {
 				if token.IsExported(name) && strings.Contains(exposed.String(), modulePrefix+"internal/") {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -15,7 +16,7 @@ import (
 func (m *mesh) eraseServers() {
 	m.t.Helper()
 	servers := m.network.State().Servers
-	requireSuccess(m.t, m.network.Stop(testnet.Names(servers)...))
+	require.NoError(m.t, m.network.Stop(testnet.Names(servers)...))
 	for _, server := range servers {
 		m.runScript(fmt.Sprintf("find %q %q -mindepth 1 -delete", server.DataDirectory, filepath.Join(filepath.Dir(server.KeyFile), "anchor")))
 	}
@@ -24,7 +25,7 @@ func (m *mesh) eraseServers() {
 func TestTheDocumentedBackupRestoresAdoptedFiles(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, 5)
-	requireSuccess(t, m.network.Stop(m.own.Name))
+	require.NoError(t, m.network.Stop(m.own.Name))
 	m.runScript(createFiles + `mirrormesh publish tree --as tree --key "$KEY"; cp -r tree rsync`)
 	m.restartWith(func(settings *config.Config) { settings.Storage.AdoptDirectories = []string{m.joinPath("rsync")} })
 	m.waitUntil(`test "$(find "$DATA/objects" -type l | wc -l)" -ge 40`)
@@ -35,7 +36,7 @@ func TestTheDocumentedBackupRestoresAdoptedFiles(t *testing.T) {
 	m.runScript("rm rsync/*")
 	m.asOperatorOf(m.own).runSection(page, "A restored backup")
 	m.runScript(`test "$(find -L "$DATA/objects" -type f -size +99999c | wc -l)" -ge 40`)
-	requireSuccess(t, m.network.Start(testnet.Names(m.network.State().Servers)...))
+	require.NoError(t, m.network.Start(testnet.Names(m.network.State().Servers)...))
 	m.waitUntil("mirrormesh get -r tree -o copy; diff -r tree copy")
 	m.recoverArchive(page, append([]testnet.Server{m.own}, m.network.State().Servers[:3]...))
 	m.waitUntil(`echo after > after; mirrormesh publish after --as after --key "$KEY"`)
@@ -48,25 +49,25 @@ func TestTheDocumentedRotationKeepsTheKeyThatAnEarlierBackupNeeds(t *testing.T) 
 	names := testnet.Names(state.Servers)
 	m.replacements = append([]string{"mirror.example.org", m.own.Name, "/etc/mirrormesh", filepath.Dir(m.own.KeyFile)}, m.replacements...)
 	m.writeFile("operator.key", string(state.Topology.DeriveKey("operator/"+m.own.Operator).EncodePEM()))
-	requireSuccess(t, os.Chmod(m.joinPath("operator.key"), 0o600))
+	require.NoError(t, os.Chmod(m.joinPath("operator.key"), 0o600))
 	restartAndSave := func(path string) {
-		requireSuccess(t, m.network.Stop(m.own.Name))
-		requireSuccess(t, m.network.Start(m.own.Name))
+		require.NoError(t, m.network.Stop(m.own.Name))
+		require.NoError(t, m.network.Start(m.own.Name))
 		m.waitUntil(strings.ReplaceAll(`echo NAME > NAME; mirrormesh publish NAME --as NAME --key "$KEY"`, "NAME", path))
 	}
 	m.runScript(`echo before > before; mirrormesh publish before --as before --key "$KEY"`)
 	m.waitForHolders("before", 2)
-	requireSuccess(t, m.network.Backup(names...))
+	require.NoError(t, m.network.Backup(names...))
 	m.runSection(maintaining, "Rotate the server key", "Certified as of")
 	restartAndSave("lost")
 
 	m.eraseServers()
-	requireSuccess(t, m.network.Restore(names...))
+	require.NoError(t, m.network.Restore(names...))
 	m.runScript("rm -r cache")
 	m.waitUntil(`test "$(curl -s "$ADMIN_URL/readyz" | grep -c not_admitted)" -gt 0`)
 	m.runScript("cp /etc/mirrormesh/server.key.~1~ /etc/mirrormesh/server.key")
-	requireSuccess(t, m.network.Stop(m.own.Name))
-	requireSuccess(t, m.network.Start(m.own.Name))
+	require.NoError(t, m.network.Stop(m.own.Name))
+	require.NoError(t, m.network.Start(m.own.Name))
 	m.recoverArchive(loadManual(t, "docs/manual/recovering.md"), state.Servers)
 	restartAndSave("recovered")
 	m.runScript("rm new-server.key")

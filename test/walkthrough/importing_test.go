@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -78,6 +79,6 @@ func TestDryRunSaysWhetherTheMirrorsHaveRoom(t *testing.T) {
 	m.runScript(dryRun, "The mirrors have room: all copies need 401.6 MiB")
 	m.restartWith(func(settings *config.Config) { settings.Storage.Quota = 50 << 20 })
 	m.waitUntil(dryRun + " | grep '" + m.own.Name + " needs 100.4 MiB, and has'")
-	requireSuccess(t, m.network.Kill(m.own.Name))
+	require.NoError(t, m.network.Kill(m.own.Name))
 	m.runScript(dryRun, "It is unknown", m.own.Name+" did not state")
 }

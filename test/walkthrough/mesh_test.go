@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
@@ -35,22 +36,22 @@ func startMesh(t *testing.T, operatorCount int) *mesh {
 		Topology:  testnet.Topology{OperatorCount: operatorCount, ServerCount: operatorCount, Acceleration: acceleration, ShardBits: 6},
 		Directory: m.joinPath("mesh"), BinaryDirectory: m.binaryDirectory, Attached: true, Environment: []string{"GOMAXPROCS=2", trustVariable},
 	})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	state := m.network.State()
 	m.own = state.Servers[operatorCount-1]
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("log of %s:\n%s", m.own.Name, m.own.ReadLogTail())
 		}
-		requireSuccess(t, m.network.Down())
+		require.NoError(t, m.network.Down())
 	})
 	m.archiveFile, m.configFile = state.ArchiveFile, m.own.ConfigFile
 	m.environment = []string{
 		trustVariable, "CURL_CA_BUNDLE=" + m.joinPath("ca.pem"), "KEY=" + state.PublisherKey, "OTHER_URL=" + state.Servers[0].PublicURL,
 		"DATA=" + m.own.DataDirectory, "PUBLIC_URL=" + m.own.PublicURL, "ADMIN_URL=" + m.own.AdminURL,
 	}
-	requireSuccess(t, m.network.Start(testnet.Names(state.Servers)...))
-	requireSuccess(t, m.network.WaitUntilWritable(m.newContext()))
+	require.NoError(t, m.network.Start(testnet.Names(state.Servers)...))
+	require.NoError(t, m.network.WaitUntilWritable(m.newContext()))
 	m.runScript(createSources)
 	return m
 }
@@ -65,18 +66,18 @@ func (m *machine) newContext() context.Context {
 func (m *machine) editConfig(edit func(*config.Config)) config.Config {
 	m.t.Helper()
 	settings, err := config.Load(m.configFile)
-	requireSuccess(m.t, err)
+	require.NoError(m.t, err)
 	edit(&settings)
-	requireSuccess(m.t, os.WriteFile(m.configFile, settings.Encode(), 0o600))
+	require.NoError(m.t, os.WriteFile(m.configFile, settings.Encode(), 0o600))
 	return settings
 }
 
 // restartWith restarts the operator's server with a changed configuration.
 func (m *mesh) restartWith(edit func(*config.Config)) {
 	m.t.Helper()
-	requireSuccess(m.t, m.network.Stop(m.own.Name))
+	require.NoError(m.t, m.network.Stop(m.own.Name))
 	m.environment = append(m.environment, "PUBLIC_URL="+m.editConfig(edit).Public.URL)
-	requireSuccess(m.t, m.network.Start(m.own.Name))
+	require.NoError(m.t, m.network.Start(m.own.Name))
 	m.waitUntil(`curl -fsS "$ADMIN_URL/readyz"`)
 }
 
@@ -93,9 +94,9 @@ func (m *mesh) requireFullService() {
 	m.waitUntil(`mirrormesh servers --json | grep -F "\"$PUBLIC_URL\""`)
 	// While another server is stopped, a save needs this one's receipt and its vote.
 	otherName := m.network.State().Servers[2].Name
-	requireSuccess(m.t, m.network.Stop(otherName))
+	require.NoError(m.t, m.network.Stop(otherName))
 	m.runScript(`mirrormesh publish survey --as survey --key "$KEY" --server "$PUBLIC_URL"`, "Saved: 3 added")
-	requireSuccess(m.t, m.network.Start(otherName))
+	require.NoError(m.t, m.network.Start(otherName))
 	m.waitForHolders("survey/model #1 é.bin", 4)
 	m.runScript(`curl -fsS --globoff "$PUBLIC_URL/files/survey/model%20%231%20%C3%A9.bin" | cmp - survey/model*`)
 	m.waitUntil("mirrormesh doctor")
@@ -108,7 +109,7 @@ func reserveAddress(t *testing.T, host string) string {
 	if err != nil {
 		t.Skipf("listen on %s: %v", host, err)
 	}
-	requireSuccess(t, listener.Close())
+	require.NoError(t, listener.Close())
 	return listener.Addr().String()
 }
 
@@ -121,6 +122,6 @@ func (m *machine) runVerifier(kind, file, expectedText string) {
 		testprogram.ReportMissing(m.t, fmt.Errorf("run `make verifier`: %w", err))
 	}
 	archive, err := trustfile.Load(m.archiveFile)
-	requireSuccess(m.t, err)
+	require.NoError(m.t, err)
 	m.runScript(fmt.Sprintf("node %q %s %s %q", filepath.Join(directory, "verify.js"), kind, archive.ArchiveID, file), expectedText)
 }

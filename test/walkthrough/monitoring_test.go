@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -54,7 +55,7 @@ func TestEveryAlertUsesMetricsThatExist(t *testing.T) {
 	m.waitForState("verified")
 	rulesFile := resolveRepositoryPath(t, "packaging/alerts.yml")
 	rules, err := os.ReadFile(rulesFile)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	var expectedTexts []string
 	for _, name := range regexp.MustCompile(`mirrormesh_\w+(\{state="\w+"\})?`).FindAllString(string(rules), -1) {
 		expectedTexts = append(expectedTexts, "\n"+name)
@@ -71,15 +72,15 @@ func TestTheServerNotifiesSystemd(t *testing.T) {
 	m := newSoleServer(t)
 	// The path of a socket is limited to about 100 bytes, which t.TempDir can exceed.
 	directory, err := os.MkdirTemp("", "notify")
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, os.RemoveAll(directory)) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	socket, err := net.ListenPacket("unixgram", filepath.Join(directory, "socket"))
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, socket.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, socket.Close()) })
 	m.environment = []string{"NOTIFY_SOCKET=" + socket.LocalAddr().String()}
 	m.startServer()
 	message := make([]byte, 100)
-	requireSuccess(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
+	require.NoError(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
 	if length, _, err := socket.ReadFrom(message); err != nil || string(message[:length]) != "READY=1" {
 		t.Errorf("message = %q, %v, expected READY=1", message[:length], err)
 	}

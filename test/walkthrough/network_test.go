@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -96,8 +97,8 @@ func TestALegalBlockReloadsAndIsNotCheating(t *testing.T) {
 	m := startMesh(t, 4)
 	m.editConfig(func(settings *config.Config) { settings.Public.Blocked = []string{"survey/"} })
 	process, err := os.FindProcess(m.network.State().Servers[3].PID)
-	requireSuccess(t, err)
-	requireSuccess(t, process.Signal(syscall.SIGHUP))
+	require.NoError(t, err)
+	require.NoError(t, process.Signal(syscall.SIGHUP))
 	m.runScript(`mirrormesh publish survey --as survey --key "$KEY"`)
 	m.waitUntil(`curl -sS -o /dev/null -w '%{http_code}' "$PUBLIC_URL/files/survey/results.csv" | grep 451`)
 	m.waitForHolders("survey/results.csv", 4)

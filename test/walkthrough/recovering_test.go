@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -19,7 +20,7 @@ func (m *mesh) asOperatorOf(server testnet.Server) *machine {
 
 func (m *mesh) writeAdminKey() {
 	m.writeFile("admin.key", string(m.network.State().Topology.DeriveKey("admin").EncodePEM()))
-	requireSuccess(m.t, os.Chmod(m.joinPath("admin.key"), 0o600))
+	require.NoError(m.t, os.Chmod(m.joinPath("admin.key"), 0o600))
 }
 
 // recoverArchive runs the manual's commands beside each of voters, which run.
@@ -52,21 +53,21 @@ func TestThePageOnRecoveringRestoresADiskABackupAndAnArchive(t *testing.T) {
 		m.asOperatorOf(server).runSection(page, "Take a backup")
 	}
 
-	requireSuccess(t, m.network.Wipe(returning.Name))
+	require.NoError(t, m.network.Wipe(returning.Name))
 	requireServed(returning, "before")
 	save("lost")
-	requireSuccess(t, m.network.Stop(restored[0].Name))
+	require.NoError(t, m.network.Stop(restored[0].Name))
 	m.asOperatorOf(restored[0]).runSection(page, "A restored backup")
-	requireSuccess(t, m.network.Start(restored[0].Name))
+	require.NoError(t, m.network.Start(restored[0].Name))
 	requireServed(restored[0], "lost")
 	m.waitForHolders("lost", 4)
 	lostEpoch := strings.TrimSpace(m.runScript(`curl -fs "$PUBLIC_URL/v1/epoch" | grep -o '"epoch": *[0-9]*' | tr -dc 0-9`))
 
-	requireSuccess(t, m.network.Stop(testnet.Names(servers)...))
+	require.NoError(t, m.network.Stop(testnet.Names(servers)...))
 	for _, server := range restored {
 		m.asOperatorOf(server).runSection(page, "A restored backup")
 	}
-	requireSuccess(t, m.network.Start(testnet.Names(restored)...))
+	require.NoError(t, m.network.Start(testnet.Names(restored)...))
 	m.recoverArchive(page, restored)
 	save("recovered") // The publisher's cache has an epoch of the lost history.
 	m.runScript(fmt.Sprintf(`mirrormesh get lost -o copy || test $? = 3
@@ -77,7 +78,7 @@ test "$(curl -s -o /dev/null -w '%%{http_code}' "$OTHER_URL/epochs/%[1]s/files/b
 test "$(curl -s -o /dev/null -w '%%{http_code}' "$OTHER_URL/epochs/%[1]s/files/")" = 410
 test "$(curl -s -o /dev/null -w '%%{http_code}' "$OTHER_URL/dashboard/files?path=before&epoch=%[1]s")" = 410`, lostEpoch))
 
-	requireSuccess(t, m.network.Start(returning.Name))
+	require.NoError(t, m.network.Start(returning.Name))
 	operator := m.asOperatorOf(returning)
 	operator.waitUntil(`(mirrormesh doctor || true) | grep 'recover accept'`)
 	operator.waitUntil(`curl -fs "$PUBLIC_URL/v1/status" | grep 'recover accept'`)
@@ -85,7 +86,7 @@ test "$(curl -s -o /dev/null -w '%%{http_code}' "$OTHER_URL/dashboard/files?path
 	requireServed(returning, "recovered")
 	operator.runScript(`cp "$KEY" publisher.key`)
 	operator.runSection(page, "Republish the lost saves")
-	requireSuccess(t, m.network.Stop(restored[2].Name)) // The quorum now needs the returning voter.
+	require.NoError(t, m.network.Stop(restored[2].Name)) // The quorum now needs the returning voter.
 	save("after")
 	m.runScript(`for name in before lost recovered after; do mirrormesh get $name -o - | cmp - $name; done`)
 }

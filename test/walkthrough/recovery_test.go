@@ -5,17 +5,19 @@ import (
 	"errors"
 	"os"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestTheServerOutlivesTheReaderOfItsLog(t *testing.T) {
 	t.Parallel()
 	m := newSoleServer(t)
 	reader, writer, err := os.Pipe()
-	requireSuccess(t, err)
-	requireSuccess(t, reader.Close())
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
 	m.server = m.newCommand(context.Background(), "exec mirrormesh serve")
 	m.server.Stderr = writer
-	requireSuccess(t, errors.Join(m.server.Start(), writer.Close()))
+	require.NoError(t, errors.Join(m.server.Start(), writer.Close()))
 	m.waitForState("verified")
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -97,7 +98,7 @@ head -c 5000000 /dev/urandom > survey/large.bin
 echo percent > "survey/100% of 'it'.txt"
 mirrormesh publish survey --as surveys/2026 --key "$KEY"`)
 	m.waitForHolders("surveys/2026/large.bin", 5)
-	requireSuccess(t, m.network.SetByzantine("wrong-bytes", m.own.Name))
+	require.NoError(t, m.network.SetByzantine("wrong-bytes", m.own.Name))
 	m.waitUntil(`curl -fsS "$PUBLIC_URL/files/surveys/2026/large.bin" -o lie && ! cmp -s lie survey/large.bin`)
 
 	reading.skipInstallSections()

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const (
@@ -44,7 +46,7 @@ type manual struct {
 func loadManual(t *testing.T, name string) *manual {
 	t.Helper()
 	text, err := os.ReadFile(filepath.Join(repositoryRoot, name))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	page := &manual{sections: map[string]string{}, isRun: map[string]bool{}}
 	for _, section := range strings.Split(strings.TrimPrefix(string(text), "# "), "\n## ") {
 		heading, body, _ := strings.Cut(section, "\n")
@@ -113,7 +115,7 @@ func findBinaries(t *testing.T) string {
 func resolveRepositoryPath(t *testing.T, name string) string {
 	t.Helper()
 	path, err := filepath.Abs(filepath.Join(repositoryRoot, name))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return path
 }
 
@@ -213,7 +215,7 @@ func (m *machine) forSubtest(t *testing.T) *machine {
 
 func (m *machine) writeFile(name, text string) string {
 	m.t.Helper()
-	requireSuccess(m.t, os.WriteFile(m.joinPath(name), []byte(text), 0o700))
+	require.NoError(m.t, os.WriteFile(m.joinPath(name), []byte(text), 0o700))
 	return m.joinPath(name)
 }
 
@@ -223,7 +225,7 @@ func (m *machine) startProgram(script string) (stop func()) {
 	var output bytes.Buffer
 	command := m.newCommand(context.Background(), script)
 	command.Stdout, command.Stderr = &output, &output
-	requireSuccess(m.t, command.Start())
+	require.NoError(m.t, command.Start())
 	stop = sync.OnceFunc(func() {
 		_ = command.Process.Signal(syscall.SIGTERM) // It may have exited.
 		if err := command.Wait(); m.t.Failed() {
@@ -236,26 +238,19 @@ func (m *machine) startProgram(script string) (stop func()) {
 
 func (m *machine) startServer() {
 	m.server = m.newCommand(context.Background(), "exec mirrormesh serve 2>>server.log")
-	requireSuccess(m.t, m.server.Start())
+	require.NoError(m.t, m.server.Start())
 }
 
 // stopServer requires a graceful shutdown.
 func (m *machine) stopServer() {
 	if server := m.server; server != nil {
 		m.server = nil
-		requireSuccess(m.t, server.Process.Signal(syscall.SIGTERM))
-		requireSuccess(m.t, server.Wait())
+		require.NoError(m.t, server.Process.Signal(syscall.SIGTERM))
+		require.NoError(m.t, server.Wait())
 	}
 }
 
 func (m *machine) copyFrom(other *machine, source, destination string) {
 	m.t.Helper()
 	m.runScript(fmt.Sprintf("cp -r %q %q", other.joinPath(source), destination))
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

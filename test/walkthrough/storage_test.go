@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -31,7 +32,7 @@ func TestAFullServerKeepsItsQuotaAndStillServes(t *testing.T) {
 func TestAdoptMakesNoSecondCopyAndNeverChangesTheTree(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, 5)
-	requireSuccess(t, m.network.Stop(m.own.Name))
+	require.NoError(t, m.network.Stop(m.own.Name))
 	m.runScript(createFiles + `mirrormesh publish tree --as tree --key "$KEY"; cp -r tree rsync; echo unrelated > rsync/extra`)
 	// The change time covers contents, modes, link counts and directory entries.
 	const describeTree = "ls -lciRa --time-style=full-iso rsync/* && stat rsync | grep Change"
@@ -59,14 +60,14 @@ func TestDrainWaitsForTheNewCopies(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, 9)
 	files := dataset.Plan(1, "tree", 40, dataset.FixedSize(100_000))
-	requireSuccess(t, dataset.Write(m.directory, files))
+	require.NoError(t, dataset.Write(m.directory, files))
 	m.runScript(`mirrormesh publish tree --as tree --key "$KEY"`)
 	var ids []signing.Hash
 	for _, file := range files {
 		ids = append(ids, file.ID)
 	}
 	others := m.network.State().Servers[:8]
-	requireSuccess(t, testnet.WaitForHolders(m.newContext(), others, ids, 7))
+	require.NoError(t, testnet.WaitForHolders(m.newContext(), others, ids, 7))
 	countScarceFiles := func() (fileCount int) {
 		for _, id := range ids {
 			if len(slices.DeleteFunc(slices.Clone(others), func(server testnet.Server) bool { return !server.HasObject(id) })) < 7 {
@@ -90,22 +91,22 @@ func TestPublishResumesAfterSIGKILL(t *testing.T) {
 	m.runScript(createFiles)
 	// With two receipts of three, the publisher cannot finish before it is killed.
 	pausedNames := testnet.Names(m.network.State().Servers[2:])
-	requireSuccess(t, m.network.Pause(pausedNames...))
+	require.NoError(t, m.network.Pause(pausedNames...))
 	publisher := m.newCommand(m.newContext(), `exec mirrormesh publish tree --as tree --key "$KEY"`)
-	requireSuccess(t, publisher.Start())
+	require.NoError(t, publisher.Start())
 	holder := m.network.State().Servers[0]
 	m.waitUntil(fmt.Sprintf(`test "$(find %q/objects -type f | wc -l)" -eq 40`, holder.DataDirectory))
-	requireSuccess(t, publisher.Process.Kill())
+	require.NoError(t, publisher.Process.Kill())
 	if err := publisher.Wait(); err == nil || !strings.Contains(err.Error(), "killed") {
 		t.Fatalf("the publisher ended with %v, expected SIGKILL", err)
 	}
-	requireSuccess(t, m.network.Resume(pausedNames...))
+	require.NoError(t, m.network.Resume(pausedNames...))
 	m.runScript(`mirrormesh ls tree || echo "code $?"`, "code 3")
 
 	paths, err := holder.ListObjects()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	before, err := os.Stat(paths[0])
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	m.runScript(`mirrormesh publish tree --as tree --key "$KEY"; mirrormesh get -r tree -o copy; diff -r tree copy`, "Saved: 40 added")
 	if after, err := os.Stat(paths[0]); err != nil || !after.ModTime().Equal(before.ModTime()) {
 		t.Errorf("%s was uploaded again: %v", paths[0], err)
@@ -117,16 +118,16 @@ func TestDrainIsNotSafeBeforeTheServerHasTheManifest(t *testing.T) {
 	m := startMesh(t, 4)
 	m.runScript(`echo data > file && mirrormesh publish file --as file --key "$KEY"`)
 	m.waitForHolders("file", 4)
-	requireSuccess(t, m.network.Stop(m.own.Name))
+	require.NoError(t, m.network.Stop(m.own.Name))
 	m.editConfig(func(settings *config.Config) {
 		for _, server := range m.network.State().Servers[:3] {
 			settings.Peer.BlockedServers = append(settings.Peer.BlockedServers, server.ID)
 		}
 		for _, name := range []string{"ledger", "ledger.backup"} {
-			requireSuccess(t, os.RemoveAll(filepath.Join(settings.DataDirectory, name)))
+			require.NoError(t, os.RemoveAll(filepath.Join(settings.DataDirectory, name)))
 		}
 	})
-	requireSuccess(t, m.network.Start(m.own.Name))
+	require.NoError(t, m.network.Start(m.own.Name))
 	m.waitUntil(`curl -s "$ADMIN_URL/readyz" | grep catching_up`)
 	m.startProgram("exec mirrormesh drain > drain.log 2>&1")
 	m.waitUntil("grep 'newest epoch' drain.log")
@@ -140,14 +141,14 @@ func TestDrainIsNotSafeWithAnOldLedgerAndNoPeer(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, 4)
 	m.waitUntil(`curl -fsS "$ADMIN_URL/metrics" | grep '^mirrormesh_epoch [1-9]'`)
-	requireSuccess(t, m.network.Stop(m.own.Name))
+	require.NoError(t, m.network.Stop(m.own.Name))
 	m.runScript(`cp -R "$DATA/ledger" old-ledger && cp -R "$DATA/../anchor" old-anchor`)
-	requireSuccess(t, m.network.Start(m.own.Name))
+	require.NoError(t, m.network.Start(m.own.Name))
 	m.runScript(`echo data > file && mirrormesh publish file --as file --key "$KEY"`)
 	m.waitForHolders("file", 4)
-	requireSuccess(t, m.network.Stop(testnet.Names(m.network.State().Servers)...))
+	require.NoError(t, m.network.Stop(testnet.Names(m.network.State().Servers)...))
 	m.runScript(`rm -r "$DATA/ledger" "$DATA/ledger.backup" "$DATA/../anchor" && mv old-ledger "$DATA/ledger" && mv old-anchor "$DATA/../anchor"`)
-	requireSuccess(t, m.network.Start(m.own.Name))
+	require.NoError(t, m.network.Start(m.own.Name))
 	m.waitUntil(`curl -fsS "$ADMIN_URL/readyz"`)
 	m.startProgram("exec mirrormesh drain > drain.log 2>&1")
 	m.waitUntil("grep . drain.log")

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -22,15 +23,15 @@ import (
 func (m *machine) writeCertificate(name string, template *x509.Certificate, issuer *tls.Certificate) {
 	m.t.Helper()
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireSuccess(m.t, err)
+	require.NoError(m.t, err)
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	template.Subject, template.NotBefore = pkix.Name{CommonName: name}, time.Now().Add(-time.Hour)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
-	requireSuccess(m.t, err)
+	require.NoError(m.t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	requireSuccess(m.t, err)
+	require.NoError(m.t, err)
 	m.writeFile(name+".pem", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})))
 	m.writeFile(name+".key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})))
 }
@@ -48,7 +49,7 @@ func (m *machine) issueCertificate(dayCount int) time.Time {
 		m.t.Skip("only Linux reads SSL_CERT_FILE")
 	}
 	authority, err := tls.LoadX509KeyPair(m.joinPath("ca.pem"), m.joinPath("ca.key"))
-	requireSuccess(m.t, err)
+	require.NoError(m.t, err)
 	expiry := time.Now().UTC().AddDate(0, 0, dayCount)
 	m.writeCertificate("tls", &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(m.host)}, NotAfter: expiry}, &authority)
 	return expiry
@@ -83,7 +84,7 @@ func TestACMEObtainsACertificateAndKeepsItAcrossARestart(t *testing.T) {
 	// The authority resolves the name itself, so it has to be localhost.
 	listenAddress := reserveAddress(t, "127.0.0.1")
 	_, port, err := net.SplitHostPort(listenAddress)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	m.writeFile("pebble.json", fmt.Sprintf(
 		`{"pebble": {"listenAddress": "%[1]s:14000", "managementListenAddress": "%[1]s:15000", "certificate": "tls.pem", "privateKey": "tls.key", "tlsPort": %s}}`, m.host, port))
 	stopAuthority := m.startProgram("exec pebble -config pebble.json")

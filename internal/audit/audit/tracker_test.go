@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // fixture feeds a tracker the attestations of a mesh in which server 0 is the subject.
@@ -38,9 +39,7 @@ func (f *fixture) sign(server int, edit func(*attestation.Statement)) attestatio
 	statement.Sequence, statement.UnixMilli = statement.Sequence+1, f.now.UnixMilli()
 	edit(statement)
 	verified, err := attestation.Sign(f.archive.ServerKeys[server], f.archive.ID, *statement)
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	return verified
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestChallengeDisclosesNoRetiredOrUncertifiedBytes(t *testing.T) {
@@ -22,9 +23,7 @@ func TestChallengeDisclosesNoRetiredOrUncertifiedBytes(t *testing.T) {
 		for fileIndex, expected := range map[int]bool{4: true, 5: false, 160: false} {
 			request := encodeChallenge(server, challenge.Sample{ID: files[fileIndex].object.ID})
 			peerReply, err := m.servers[1].node.Call(m.t.Context(), server.service.key, MethodChallenge, request)
-			if err != nil {
-				m.t.Fatal(err)
-			}
+			require.NoError(m.t, err)
 			for route, reply := range map[string][]byte{"peer": peerReply, "public": postChallenge(server, "192.0.2.1:1", request).Body.Bytes()} {
 				checkHarmless(m.t, m.archive.ID, reply)
 				if actual := bytes.Contains(reply, files[fileIndex].data); actual != expected {
@@ -41,9 +40,7 @@ func (m *testMesh) blockAllFiles(server *testServer) {
 		entries = append(entries, "blake3:"+file.object.ID.String())
 	}
 	list, err := blocklist.Parse(entries)
-	if err != nil {
-		m.t.Fatal(err)
-	}
+	require.NoError(m.t, err)
 	server.service.SetBlocked(list)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/violation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestStoredFailureAppliesOnlyIfIntactAndWithinItsLifetime(t *testing.T) {
@@ -38,9 +39,7 @@ func TestStoredFailureAppliesOnlyIfIntactAndWithinItsLifetime(t *testing.T) {
 				if test.isDamaged {
 					encoded = encoded[:len(encoded)-1]
 				}
-				if err := os.WriteFile(path, encoded, 0o600); err != nil {
-					m.t.Fatal(err)
-				}
+				require.NoError(m.t, os.WriteFile(path, encoded, 0o600))
 				m.restartServer(1)
 				time.Sleep(45 * time.Second)
 				m.keepState(3*time.Minute, test.expected, 0)
@@ -90,9 +89,7 @@ func TestFailedWriteOfFailuresIsRetried(t *testing.T) {
 	if stored := storeFailure(t, s, 1, 5*time.Minute, now); len(stored) != 0 {
 		t.Fatalf("failureCount=%d in a directory that does not exist", len(stored))
 	}
-	if err := os.Mkdir(s.config.DataDirectory, 0o700); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Mkdir(s.config.DataDirectory, 0o700))
 	if stored := storeFailure(t, s, 1, time.Minute, now.Add(s.config.Policy.AuditInterval)); len(stored) != 1 {
 		t.Errorf("failureCount=%d on disk after the retry, expected 1", len(stored))
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -128,9 +129,7 @@ func (m *testMesh) startServer(index int, configure ...func(*testServer)) *testS
 		Ledger: server.holdings.ledger, Network: server.node, Gossip: server.gossip, Holdings: server.holdings,
 		Monitor: violation.NewMonitor(m.archive.Genesis.Policy), ReadPublic: server.readPublic, Inbox: NewInbox(), DataDirectory: server.dataDirectory,
 	})
-	if err != nil {
-		m.t.Fatal(err)
-	}
+	require.NoError(m.t, err)
 	server.service.Repairer = server.holdings
 	for _, apply := range configure {
 		apply(server)
@@ -359,9 +358,7 @@ func newIdleServer(t testing.TB) *testServer {
 		Network: network.Join(archive.ServerKeys[0].Public()), Gossip: new(fakeGossip), Holdings: holdings, ReadPublic: server.readPublic,
 		Inbox: NewInbox(), Monitor: violation.NewMonitor(archive.Genesis.Policy),
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	server.service.Repairer = holdings
 	server.service.canSign.Store(true)
 	return server

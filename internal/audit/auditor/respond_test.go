@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func postChallenge(server *testServer, remoteAddress string, body []byte) *httptest.ResponseRecorder {
@@ -42,9 +43,7 @@ func checkHarmless(t *testing.T, archiveID signing.Hash, reply []byte) challenge
 		t.Fatal("the server signed an audit loss")
 	}
 	response, err := challenge.VerifyResponse(archiveID, signed)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return response
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/gossip"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func (m *testMesh) requireCause(observers []int, expected audit.Cause, targets ...int) {
@@ -150,9 +151,7 @@ func (m *testMesh) commitReceipts(files []testFile, edit func(signer int, receip
 			edit(signer, &receipt)
 		}
 		attached, err := changeset.AttachReceipt(signing.Sign(m.archive.ServerKeys[signer], m.archive.ID, receipt), indexes)
-		if err != nil {
-			m.t.Fatal(err)
-		}
+		require.NoError(m.t, err)
 		change.Receipts = append(change.Receipts, attached)
 		m.servers[signer].holdings.edit(func(h *fakeHoldings) {
 			for _, file := range files {
@@ -251,9 +250,7 @@ func TestUnknownSamplesOfAnAuditorOnAnotherHistoryAreNoViolation(t *testing.T) {
 			header.UnixMilli++
 		}
 		latest, err := attestation.Sign(archive.ServerKeys[1], archive.ID, attestation.Statement{Epoch: header.Epoch, HeaderHash: header.Hash()})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		s.config.Gossip = &fakeGossip{server: server, latest: map[signing.PublicKey]attestation.Verified{latest.Signer(): latest}}
 		question := challenge.New(s.key, s.incarnation, 1, []challenge.Sample{{ID: testFiles()[199].object.ID}})
 		for range 3 {
@@ -271,9 +268,7 @@ func TestUnknownSamplesOfAnAuditorOnALongerHistoryAreNoViolation(t *testing.T) {
 	server, archive := newIdleServer(t), newTestArchive(2, 2)
 	s := server.service
 	latest, err := attestation.Sign(archive.ServerKeys[1], archive.ID, attestation.Statement{Epoch: server.holdings.ledger.Current().Header.Epoch + 10, HeaderHash: signing.Hash{1}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	s.config.Gossip = &fakeGossip{server: server, latest: map[signing.PublicKey]attestation.Verified{latest.Signer(): latest}}
 	question := challenge.New(s.key, s.incarnation, 1, []challenge.Sample{{ID: testFiles()[199].object.ID}})
 	for range 3 {

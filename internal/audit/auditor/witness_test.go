@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestWitnessQueriesLeaveTheChallengeBudget(t *testing.T) {
@@ -16,9 +17,7 @@ func TestWitnessQueriesLeaveTheChallengeBudget(t *testing.T) {
 		if errors.Is(err, errRateLimited) {
 			break
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 	}
 	if _, err := s.limits.admitOperator(auditor.OperatorIndex, challenge.MaxSampleCount); err != nil {
 		t.Errorf("a challenge after the last witness query: %v", err)

@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // Every later version must load this file.
@@ -21,9 +22,7 @@ func TestStoredFailuresOfVersion1AreLoaded(t *testing.T) {
 	path := filepath.Join("testdata", "conduct-v1.cbor")
 	golden.Check(t, path, signing.Encode([]Failure{expected}))
 	encoded, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if store, err := DecodeStore(encoded); err != nil || !reflect.DeepEqual(store.failures[expected.getKey()], expected) {
 		t.Errorf("failures=%+v err=%v, expected %+v", store.failures, err, expected)
 	}

@@ -8,14 +8,14 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func requireLines(t *testing.T, path, expected string) {
 	t.Helper()
 	lines, err := ReadLines(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if actual := string(bytes.Join(slices.Collect(lines), []byte(","))); actual != expected {
 		t.Errorf("lines = %q, expected %q", actual, expected)
 	}
@@ -33,14 +33,10 @@ func TestFailedWriteIsRepairedByASnapshot(t *testing.T) {
 		if add("a\n") == nil {
 			t.Fatal("Append created a directory")
 		}
-		if err := os.Mkdir(directory, 0o755); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.Mkdir(directory, 0o755))
 		time.Sleep(retryDelay)
 		for _, line := range []string{"b\n", "c\n", "torn"} {
-			if err := add(line); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, add(line))
 		}
 		requireLines(t, writer.Path, "a,b,c")
 	})

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -51,7 +52,7 @@ func traceOperation(t *testing.T, operation, path string, options ...string) (in
 	t.Helper()
 	testprogram.Require(t, "strace")
 	executable, err := os.Executable()
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	command := exec.CommandContext(t.Context(), "strace", append(options, "-y", executable)...)
 	command.Env = append(os.Environ(), operationVariable+"="+operation, pathVariable+"="+path)
 	output, err := command.CombinedOutput()
@@ -69,7 +70,7 @@ func TestFileIsSyncedBeforeItsNameAndTheDirectoryAfter(t *testing.T) {
 		"MakeDirectory": {"mkdir", "fsync directory"},
 	} {
 		directory, err := filepath.EvalSymlinks(t.TempDir())
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		exitCode, trace := traceOperation(t, operation, filepath.Join(directory, "target"))
 		var actual []string
 		pattern := regexp.MustCompile(`(?m)^(?:(rename|link|mkdir)at|(write|fchmod|fsync)\(\d+<([^>]*)>)`)
@@ -101,7 +102,7 @@ func TestFaultAtEachSystemCallLeavesOldOrNewContents(t *testing.T) {
 				t.Run(operation+" "+injection, func(t *testing.T) {
 					path := filepath.Join(t.TempDir(), "target")
 					if oldContents != "" {
-						requireError(t, WriteFile(path, []byte(oldContents), 0o644), nil)
+						require.ErrorIs(t, WriteFile(path, []byte(oldContents), 0o644), nil)
 					}
 					exitCode, trace := traceOperation(t, operation, path, "-e", injection)
 					if actual := readContents(t, path); exitCode != expectedExitCode || actual != step.expected {
@@ -110,7 +111,7 @@ func TestFaultAtEachSystemCallLeavesOldOrNewContents(t *testing.T) {
 					if exitCode != -1 {
 						requireNoTemporaryFile(t, path)
 					}
-					requireError(t, WriteFile(path, []byte("after restart"), 0o644), nil)
+					require.ErrorIs(t, WriteFile(path, []byte("after restart"), 0o644), nil)
 				})
 			}
 		}
@@ -132,7 +133,7 @@ func TestFilesOfCommandsNeedNoOptionalFeatureOfTheFileSystem(t *testing.T) {
 
 func TestCreateFileWithoutHardLinksKeepsAnExistingFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "target")
-	requireError(t, WriteFile(path, []byte("old"), 0o644), nil)
+	require.ErrorIs(t, WriteFile(path, []byte("old"), 0o644), nil)
 	exitCode, _ := traceOperation(t, "CreateFile", path, "-e", "inject=linkat:error=EPERM")
 	if actual := readContents(t, path); exitCode != exitOtherError || actual != "old" {
 		t.Errorf("exitCode=%d contents=%q, expected %d and old", exitCode, actual, exitOtherError)

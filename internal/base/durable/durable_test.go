@@ -11,21 +11,16 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-)
 
-func requireError(t *testing.T, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("err=%v, expected %v", actual, expected)
-	}
-}
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
+)
 
 // readContents returns "" if path does not exist.
 func readContents(t *testing.T, path string) string {
 	t.Helper()
 	data, err := os.ReadFile(path)
 	if !errors.Is(err, fs.ErrNotExist) {
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 	}
 	return string(data)
 }
@@ -33,7 +28,7 @@ func readContents(t *testing.T, path string) string {
 func requireNoTemporaryFile(t *testing.T, path string) {
 	t.Helper()
 	entries, err := os.ReadDir(filepath.Dir(path))
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	for _, entry := range entries {
 		if entry.Name() != filepath.Base(path) {
 			t.Errorf("temporary file %s remains", entry.Name())
@@ -44,9 +39,9 @@ func requireNoTemporaryFile(t *testing.T, path string) {
 func TestWriteFileReplacesContentsAndMode(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	for expected, mode := range map[string]fs.FileMode{"longer contents": 0o644, "short": 0o600, "": 0o640} {
-		requireError(t, WriteFile(path, []byte(expected), mode), nil)
+		require.ErrorIs(t, WriteFile(path, []byte(expected), mode), nil)
 		info, err := os.Stat(path)
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		if actual := readContents(t, path); actual != expected || runtime.GOOS != "windows" && info.Mode() != mode {
 			t.Errorf("contents=%q mode=%v, expected %q and %v", actual, info.Mode(), expected, mode)
 		}
@@ -79,9 +74,9 @@ func TestMissingParentIsNeverCreated(t *testing.T) {
 	parent := filepath.Join(t.TempDir(), "unmounted")
 	path := filepath.Join(parent, "child")
 	for _, err := range []error{WriteFile(path, nil, 0o644), CreateFile(path, nil, 0o644), MakeDirectory(path)} {
-		requireError(t, err, fs.ErrNotExist)
+		require.ErrorIs(t, err, fs.ErrNotExist)
 	}
-	requireError(t, errors.Join(MakeDirectory(parent), MakeDirectory(parent), MakeDirectory(path)), nil)
+	require.ErrorIs(t, errors.Join(MakeDirectory(parent), MakeDirectory(parent), MakeDirectory(path)), nil)
 }
 
 func TestIsDiskFullMatchesOnlyLackOfSpace(t *testing.T) {

@@ -7,14 +7,14 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestFileFarAboveTheLimitIsRefusedUnread(t *testing.T) {
 	const maxBytes = 32 << 20
 	path := filepath.Join(t.TempDir(), "large")
-	if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, 4*maxBytes)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, 4*maxBytes)))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	_, err := Read(path, maxBytes)
@@ -26,9 +26,7 @@ func TestFileFarAboveTheLimitIsRefusedUnread(t *testing.T) {
 
 func TestLimitCountsTheBytesOfUTF8(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "utf-16")
-	if err := os.WriteFile(path, []byte("\xff\xfea\x00b\x00"), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte("\xff\xfea\x00b\x00"), 0o600))
 	if actual, err := Read(path, 2); err != nil || string(actual) != "ab" {
 		t.Errorf("Read = %q, %v, expected \"ab\"", actual, err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/node"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestChecksGradeTheirInput(t *testing.T) {
@@ -24,9 +25,7 @@ func TestChecksGradeTheirInput(t *testing.T) {
 	}
 	directory := t.TempDir()
 	archiveFile := filepath.Join(directory, "archive.json")
-	if err := os.WriteFile(archiveFile, trustfile.File{Genesis: membershiptest.New(1, 1).Genesis}.Encode(), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(archiveFile, trustfile.File{Genesis: membershiptest.New(1, 1).Genesis}.Encode(), 0o600))
 	checkDirectory := func(path string) Result {
 		return checkFiles(config.Config{ArchiveFile: archiveFile, DataDirectory: path})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var awkwardNames = []string{"100%25.txt", "a b's #?.txt", `back\slash`, "line\nbreak", `quote",comma`}
@@ -26,25 +27,18 @@ func newListing(names []string) Listing {
 	}}
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestBagAndChecksumsValidateAgainstTheFiles(t *testing.T) {
 	bag, listing := filepath.Join(t.TempDir(), "bag"), newListing(awkwardNames)
-	requireSuccess(t, listing.WriteBag(bag, "a\nb"))
+	require.NoError(t, listing.WriteBag(bag, "a\nb"))
 	for _, name := range awkwardNames {
-		requireSuccess(t, os.WriteFile(filepath.Join(bag, "data", name), []byte(name), 0o644))
+		require.NoError(t, os.WriteFile(filepath.Join(bag, "data", name), []byte(name), 0o644))
 	}
 	_, err := source.OpenBag(t.Context(), bag, source.Options{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	var list bytes.Buffer
 	listPath := filepath.Join(t.TempDir(), "SHA256SUMS")
-	requireSuccess(t, listing.WriteChecksums(&list))
-	requireSuccess(t, os.WriteFile(listPath, list.Bytes(), 0o644))
+	require.NoError(t, listing.WriteChecksums(&list))
+	require.NoError(t, os.WriteFile(listPath, list.Bytes(), 0o644))
 	if tree, err := source.OpenChecksumList(t.Context(), filepath.Join(bag, "data"), listPath, source.Options{}); err != nil || int(tree.FileCount) != len(awkwardNames) {
 		t.Errorf("OpenChecksumList = %v, %v", tree, err)
 	}
@@ -52,20 +46,20 @@ func TestBagAndChecksumsValidateAgainstTheFiles(t *testing.T) {
 
 func TestTablesKeepEachPathInOneField(t *testing.T) {
 	var table, registry bytes.Buffer
-	requireSuccess(t, newListing(awkwardNames).WriteDataLadTable(&table))
+	require.NoError(t, newListing(awkwardNames).WriteDataLadTable(&table))
 	rows, err := csv.NewReader(&table).ReadAll()
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for index, expected := range awkwardNames {
 		if actual := rows[index+1][0]; actual != expected {
 			t.Errorf("path = %q, expected %q", actual, expected)
 		}
 	}
-	requireSuccess(t, newListing(awkwardNames[1:2]).WritePoochRegistry(&registry))
+	require.NoError(t, newListing(awkwardNames[1:2]).WritePoochRegistry(&registry))
 	if expected := `'a b'"'"'s #?.txt' sha256:`; !strings.HasPrefix(registry.String(), expected) {
 		t.Errorf("registry = %q, expected the prefix %q", registry.String(), expected)
 	}
 	registry.Reset()
-	requireSuccess(t, newListing([]string{"plain/é.txt"}).WritePoochRegistry(&registry))
+	require.NoError(t, newListing([]string{"plain/é.txt"}).WritePoochRegistry(&registry))
 	if expected := "plain/é.txt sha256:"; !strings.HasPrefix(registry.String(), expected) {
 		t.Errorf("registry = %q, expected the prefix %q", registry.String(), expected)
 	}
@@ -76,7 +70,7 @@ func TestTablesKeepEachPathInOneField(t *testing.T) {
 
 func TestChecksumListNeverNamesStandardInput(t *testing.T) {
 	var list bytes.Buffer
-	requireSuccess(t, newListing([]string{"-"}).WriteChecksums(&list))
+	require.NoError(t, newListing([]string{"-"}).WriteChecksums(&list))
 	if expected := "  ./-\n"; !strings.HasSuffix(list.String(), expected) {
 		t.Errorf("list = %q, expected the suffix %q", list.String(), expected)
 	}

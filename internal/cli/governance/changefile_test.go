@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func encodeSignedRemoval() []byte {
@@ -22,9 +23,7 @@ func encodeSignedRemoval() []byte {
 func loadBytes(t *testing.T, data []byte) (ChangeFile, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "change.json")
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, data, 0o600))
 	return LoadChangeFile(path)
 }
 

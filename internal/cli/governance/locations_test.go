@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestLoadLocationsReadsSavedFilesOrNamesTheCause(t *testing.T) {
@@ -18,9 +20,7 @@ func TestLoadLocationsReadsSavedFilesOrNamesTheCause(t *testing.T) {
 		"a,eu,2000\nb,oc,1 Gbit": `line 2: link_mbit_s="1 Gbit"`,
 	} {
 		path := filepath.Join(t.TempDir(), "servers.csv")
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		actual, err := LoadLocations(path)
 		if expectedError == "" && (err != nil || !slices.Equal(actual, expected)) {
 			t.Errorf("LoadLocations(%q) = %v, %v, expected %v", text, actual, err, expected)

@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestPreviewHasTheQuorumUntilTheVoteIsClaimed(t *testing.T) {
@@ -21,9 +22,7 @@ func TestPreviewHasTheQuorumUntilTheVoteIsClaimed(t *testing.T) {
 	} {
 		before := test.archive.Genesis.Members
 		editor := membership.NewEditor(test.archive.ID, 0, before)
-		if err := editor.Preview(membership.Change{Kind: membership.EditServers, Operator: "operator-0", Keys: []signing.PublicKey{before.Operators[0].Voter}}); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, editor.Preview(membership.Change{Kind: membership.EditServers, Operator: "operator-0", Keys: []signing.PublicKey{before.Operators[0].Voter}}))
 		if actual := ComputeInterimQuorum(before, editor.Result()); !reflect.DeepEqual(actual, test.expected) {
 			t.Errorf("%s: quorum=%v, expected %v", name, actual, test.expected)
 		}

@@ -8,19 +8,14 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var (
 	testFacts = Facts{BLAKE3: [32]byte{1}, SHA256: [32]byte{2}, KeyScanVersion: 3}
 	oldTime   = time.Unix(1_500_000_000, 0)
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // openFixture returns a cache whose clock is an hour ahead, and the path of its tree's one file, "file".
 func openFixture(t *testing.T) (*Cache, string) {
@@ -32,32 +27,32 @@ func openFixture(t *testing.T) (*Cache, string) {
 	t.Cleanup(cache.Close)
 	cache.getTime = func() time.Time { return time.Now().Add(time.Hour) }
 	path := filepath.Join(treePath, "file")
-	requireNoError(t, os.WriteFile(path, []byte("first"), 0o600))
-	requireNoError(t, os.Chtimes(path, oldTime, oldTime))
+	require.NoError(t, os.WriteFile(path, []byte("first"), 0o600))
+	require.NoError(t, os.Chtimes(path, oldTime, oldTime))
 	time.Sleep(fineResolution)
 	return cache, path
 }
 
 func statFile(t *testing.T, path string) os.FileInfo {
 	info, err := os.Stat(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return info
 }
 
 func computeFacts(t *testing.T, cache *Cache, path string, facts Facts, duringRead func()) {
 	file, err := os.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer func() { _ = file.Close() }()
 	_, err = cache.Compute("file", file, func() (Facts, error) {
 		duringRead()
 		return facts, nil
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func rewriteWithSameSizeAndTime(t *testing.T, path string) {
-	requireNoError(t, os.WriteFile(path, []byte("other"), 0o600))
-	requireNoError(t, os.Chtimes(path, oldTime, oldTime))
+	require.NoError(t, os.WriteFile(path, []byte("other"), 0o600))
+	require.NoError(t, os.Chtimes(path, oldTime, oldTime))
 }
 
 func TestEntryEndsWithARewriteThatRestoresSizeAndTime(t *testing.T) {
@@ -117,9 +112,9 @@ func TestWrittenFileIsStoredOnlyIfAWriteWouldShow(t *testing.T) {
 	cache, path := openFixture(t)
 	recordAndLookUp := func(modified time.Time) bool {
 		file, err := os.Open(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		cache.RecordWritten("file", file, modified, testFacts)
-		requireNoError(t, file.Close())
+		require.NoError(t, file.Close())
 		_, isHit := cache.Lookup("file", statFile(t, path))
 		return isHit
 	}
@@ -133,7 +128,7 @@ func TestWrittenFileIsStoredOnlyIfAWriteWouldShow(t *testing.T) {
 	if _, isHit := cache.Lookup("file", statFile(t, path)); isHit {
 		t.Error("the entry has outlasted Forget")
 	}
-	requireNoError(t, os.WriteFile(path, []byte("other"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("other"), 0o600))
 	if recordAndLookUp(statFile(t, path).ModTime()) {
 		t.Error("a file with two equal times was stored")
 	}
@@ -148,7 +143,7 @@ func TestCacheIsNeverInsideTheTree(t *testing.T) {
 
 func createTable(t testing.TB, levelCount int) *table {
 	file, err := os.Create(filepath.Join(t.TempDir(), tableName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = file.Close() })
 	return &table{file: file, levelCount: levelCount}
 }
@@ -210,7 +205,7 @@ func FuzzDamageCausesOnlyMisses(f *testing.F) {
 			entries.put(createEntry(index))
 		}
 		_, err := entries.file.WriteAt(damage, key{}.getBucketOffset(0)+int64(offset%bucketSize))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		countHits(t, entries, 0, inodesPerRun)
 		for index := range inodesPerRun {
 			entries.put(createEntry(index))
@@ -230,7 +225,7 @@ func BenchmarkTwoMillionEntries(b *testing.B) {
 		}
 		b.ReportMetric(float64(entryCount-countHits(b, entries, 0, entryCount)), "misses")
 		info, err := entries.file.Stat()
-		requireNoError(b, err)
+		require.NoError(b, err)
 		b.ReportMetric(float64(info.Size()>>20), "MiB")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // TestDownloadNeverCommitsThePartialFileOfAnother runs other downloads of the same file before the first one commits.
@@ -20,8 +21,8 @@ func TestDownloadNeverCommitsThePartialFileOfAnother(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, err := os.OpenRoot(t.TempDir())
-			requireSuccess(t, err)
-			defer func() { requireSuccess(t, directory.Close()) }()
+			require.NoError(t, err)
+			defer func() { require.NoError(t, directory.Close()) }()
 			hasRunOthers := false
 			_, err = saveWithoutLock(t, func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
 				offset, err := options.Prepare(savedFile)
@@ -34,12 +35,12 @@ func TestDownloadNeverCommitsThePartialFileOfAnother(t *testing.T) {
 				}
 				hasRunOthers = true
 				if test.isCompleted {
-					requireSuccess(t, saveUntil(t, directory, len(savedData)))
+					require.NoError(t, saveUntil(t, directory, len(savedData)))
 				} else {
-					requireSuccess(t, directory.Remove(formatPartialName(savedFile.BLAKE3, client.Range{}, savedFile.Path)))
+					require.NoError(t, directory.Remove(formatPartialName(savedFile.BLAKE3, client.Range{}, savedFile.Path)))
 				}
 				if test.isCompleted && test.isInterrupted { // The third one would keep a correct file.
-					requireSuccess(t, directory.WriteFile(savedFile.Path, []byte("changed"), 0o644))
+					require.NoError(t, directory.WriteFile(savedFile.Path, []byte("changed"), 0o644))
 				}
 				if test.isInterrupted && !errors.Is(saveUntil(t, directory, 1), errInterrupted) {
 					t.Error("the later download was not interrupted")
@@ -57,16 +58,16 @@ func TestDownloadNeverCommitsThePartialFileOfAnother(t *testing.T) {
 // A run with --delete that has finished removes every partial file that its plan listed, private ones too.
 func TestDownloadSurvivesRepeatedDeletionsOfItsPartialFile(t *testing.T) {
 	directory, err := os.OpenRoot(t.TempDir())
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, directory.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, directory.Close()) }()
 	deletionCount := 0
 	_, err = saveWithoutLock(t, func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
 		_, err := options.Prepare(savedFile)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		_, err = output.Write(savedData)
 		if deletionCount < 3 {
 			deletionCount++
-			requireSuccess(t, directory.Remove(output.(*partialFile).name))
+			require.NoError(t, directory.Remove(output.(*partialFile).name))
 		}
 		return client.ReadResult{File: savedFile}, err
 	}, directory, savedFile.Path)

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"testing/fstest"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // caseInsensitiveFS holds lowercase names, and opens them by any spelling.
@@ -70,12 +72,8 @@ func TestFailedLookupOfAnotherSpellingIsReported(t *testing.T) {
 
 func TestFileIsNotReplaceableAfterAFailedLstat(t *testing.T) {
 	directory, err := os.OpenRoot(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := directory.Close(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
 	if err := CheckReplaceable(t.Context(), nil, nil, directory, "admin.key", "admin.key"); !errors.Is(err, fs.ErrClosed) {
 		t.Errorf("CheckReplaceable = %v, expected the error of Lstat", err)
 	}
@@ -86,13 +84,9 @@ func TestFailedRemovalOfADirectoryIsReportedUnlessItHasANewFile(t *testing.T) {
 	if err == nil {
 		err = local.MkdirAll("extra/new", 0o700)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	download, extras := &treeDownload{Tree: Tree{Local: local}}, []extraEntry{{path: "extra", isDirectory: true}, {path: "absent", isDirectory: true}}
-	if err := errors.Join(download.deleteExtra(extras), local.Close()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(download.deleteExtra(extras), local.Close()))
 	if err := download.deleteExtra(extras); !errors.Is(err, fs.ErrClosed) {
 		t.Errorf("deleteExtra = %v, expected the error of Remove", err)
 	}
@@ -113,9 +107,9 @@ func TestRecoveryDirectoryOfAVolumeIsNotExtra(t *testing.T) {
 
 func TestUnreadableEntryIsKeptAndStopsNoOtherDeletion(t *testing.T) {
 	local, err := os.OpenRoot(t.TempDir())
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, local.Close()) }()
-	requireSuccess(t, errors.Join(local.Mkdir("private", 0o700), local.WriteFile("secret", nil, 0o600), local.WriteFile("stale", nil, 0o600)))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, local.Close()) }()
+	require.NoError(t, errors.Join(local.Mkdir("private", 0o700), local.WriteFile("secret", nil, 0o600), local.WriteFile("stale", nil, 0o600)))
 	err = (&treeDownload{Tree: Tree{Local: local}}).deleteExtra([]extraEntry{
 		{"private", true, fs.ErrPermission}, {path: "private", isDirectory: true}, {path: "secret", err: fs.ErrPermission}, {path: "stale"},
 	})

@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const writeSizeBytes = 4
@@ -36,13 +37,6 @@ func saveWithoutLock(t *testing.T, read ReadFunc, directory *os.Root, name strin
 	return FileDownload{Read: read, Directory: directory, Path: name, Observer: silentObserver{}}.saveWithRetries(t.Context(), nil)
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // saveUntil downloads savedData, and is interrupted once it has made writeCount writes.
 func saveUntil(t *testing.T, directory *os.Root, writeCount int) error {
 	_, err := FileDownload{Read: readUntil(t, writeCount), Directory: directory, Path: savedFile.Path, Observer: silentObserver{}}.Save(t.Context())
@@ -61,7 +55,7 @@ func readUntil(t *testing.T, writeCount int) ReadFunc {
 				return client.ReadResult{}, errInterrupted
 			}
 			_, err = output.Write(data)
-			requireSuccess(t, err)
+			require.NoError(t, err)
 		}
 		return client.ReadResult{File: savedFile}, nil
 	}
@@ -79,9 +73,9 @@ func FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, writeCount uint8, remaining []byte) {
 		directory, err := os.OpenRoot(t.TempDir())
-		requireSuccess(t, err)
-		defer func() { requireSuccess(t, directory.Close()) }()
-		requireSuccess(t, directory.WriteFile(savedFile.Path, []byte("old"), 0o644))
+		require.NoError(t, err)
+		defer func() { require.NoError(t, directory.Close()) }()
+		require.NoError(t, directory.WriteFile(savedFile.Path, []byte("old"), 0o644))
 		if err := saveUntil(t, directory, int(writeCount%totalWriteCount)); !errors.Is(err, errInterrupted) {
 			t.Fatalf("Save = %v, expected %v", err, errInterrupted)
 		}
@@ -93,10 +87,10 @@ func FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes(f *testing.F) {
 			t.Fatalf("partialNames=%q, %v, expected %d", partialNames, err, expectedCount)
 		}
 		for _, name := range partialNames {
-			requireSuccess(t, directory.WriteFile(name, remaining, 0o644))
+			require.NoError(t, directory.WriteFile(name, remaining, 0o644))
 		}
 
-		requireSuccess(t, saveUntil(t, directory, 2*totalWriteCount))
+		require.NoError(t, saveUntil(t, directory, 2*totalWriteCount))
 		names, _ := fs.Glob(directory.FS(), "*") // The pattern is valid.
 		if actual, err := directory.ReadFile(savedFile.Path); err != nil || !bytes.Equal(actual, savedData) || len(names) != 1 {
 			t.Errorf("the file holds %q, %v, among names=%q; expected %q and no other file", actual, err, names, savedData)
@@ -107,31 +101,31 @@ func FuzzInterruptedDownloadKeepsTheOldFileAndThenResumes(f *testing.F) {
 func TestRefusedNameIsInvalidAndLeavesNoPartialFile(t *testing.T) {
 	for code, name := range map[string]string{"EINVAL": "a\x00b", "ENOENT": "absent/file"} {
 		directory, err := os.OpenRoot(t.TempDir())
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		partial := newPartialFile(directory, name, client.Range{}, nil, silentObserver{})
 		_, err = partial.open(savedFile)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		_, err = partial.Write(savedData)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		err = partial.commit(savedFile.Modified)
 		if names, _ := fs.Glob(directory.FS(), "*"); !errors.Is(err, errInvalidName) || errors.Is(err, errPartialLost) || len(names) > 0 {
 			t.Errorf("%s: commit = %v with names=%q, expected %v, which is not repeated", code, err, names, errInvalidName)
 		}
-		requireSuccess(t, directory.Close())
+		require.NoError(t, directory.Close())
 	}
 }
 
 func TestDistantModificationTimeDoesNotOverflow(t *testing.T) {
 	directory, err := os.OpenRoot(t.TempDir())
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, directory.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, directory.Close()) }()
 	for _, year := range []int{1600, 2300} {
 		partial := newPartialFile(directory, savedFile.Path, client.Range{}, nil, silentObserver{})
 		_, err := partial.open(client.File{})
-		requireSuccess(t, err)
-		requireSuccess(t, partial.commit(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)))
+		require.NoError(t, err)
+		require.NoError(t, partial.commit(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)))
 		info, err := directory.Stat(savedFile.Path)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if actual := info.ModTime().Year(); (actual > 2000) != (year > 2000) { // The file system may clamp it further.
 			t.Errorf("year=%d was saved as %d", year, actual)
 		}
@@ -142,17 +136,17 @@ func TestDistantModificationTimeDoesNotOverflow(t *testing.T) {
 func TestKilledDownloadResumesAtItsFirstHole(t *testing.T) {
 	directoryPath, copyPath := t.TempDir(), t.TempDir()
 	directory, err := os.OpenRoot(directoryPath)
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, directory.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, directory.Close()) }()
 	download := FileDownload{Directory: directory, Path: savedFile.Path, Observer: silentObserver{}}
 	download.Read = func(_ context.Context, options client.ReadOptions, output io.Writer) (client.ReadResult, error) {
 		_, err := options.Prepare(savedFile)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		for _, offset := range []int64{8, 24, 0} {
 			_, err = output.(io.WriterAt).WriteAt(savedData[offset:offset+8], offset)
-			requireSuccess(t, err)
+			require.NoError(t, err)
 		}
-		requireSuccess(t, os.CopyFS(copyPath, directory.FS()))
+		require.NoError(t, os.CopyFS(copyPath, directory.FS()))
 		return client.ReadResult{File: savedFile}, nil
 	}
 	if _, err := download.Save(t.Context()); err == nil {
@@ -160,10 +154,10 @@ func TestKilledDownloadResumesAtItsFirstHole(t *testing.T) {
 	}
 	for _, path := range []string{directoryPath, copyPath} {
 		download.Directory, err = os.OpenRoot(path)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		download.Read = readUntil(t, (len(savedData)-16)/writeSizeBytes)
 		_, err = download.Save(t.Context())
-		requireSuccess(t, errors.Join(err, download.Directory.Close()))
+		require.NoError(t, errors.Join(err, download.Directory.Close()))
 		actual, _ := os.ReadFile(filepath.Join(path, savedFile.Path))
 		if entries, _ := os.ReadDir(path); !bytes.Equal(actual, savedData) || len(entries) != 1 {
 			t.Errorf("the file holds %q, among %v", actual, entries)
@@ -173,10 +167,10 @@ func TestKilledDownloadResumesAtItsFirstHole(t *testing.T) {
 
 func TestLockRecordNeverExceedsThePartialFile(t *testing.T) {
 	directory, err := os.OpenRoot(t.TempDir())
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, directory.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, directory.Close()) }()
 	lock, err := acquireLock(t.Context(), directory, "lock", silentObserver{})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	defer lock.release()
 	for recorded, expected := range map[int64]int64{3: 3, 11: 10, -1: 10} {
 		if lock.recordPrefix(savedFile.BLAKE3, recorded); lock.limitPrefix(savedFile.BLAKE3, 10) != expected || lock.limitPrefix(client.Hash{}, 10) != 10 {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestOnlyTheLaterOfTwoEquatedNamesCollides(t *testing.T) {
@@ -35,12 +37,12 @@ func TestOnlyTheLaterOfTwoEquatedNamesCollides(t *testing.T) {
 
 func TestNameProbeLeavesNoEntry(t *testing.T) {
 	local, err := os.OpenRoot(t.TempDir())
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, local.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, local.Close()) }()
 	isEqualSame, err := probeSameName(local, "absent/directory", "a", "a")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	isDifferentSame, err := probeSameName(local, "", "a", "b")
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if !isEqualSame || isDifferentSame {
 		t.Error("probeSameName does not tell equal names from different ones")
 	}
@@ -51,8 +53,8 @@ func TestNameProbeLeavesNoEntry(t *testing.T) {
 
 func TestFailedNameProbeEndsTheListing(t *testing.T) {
 	local, err := os.OpenRoot(t.TempDir())
-	requireSuccess(t, err)
-	requireSuccess(t, local.Close())
+	require.NoError(t, err)
+	require.NoError(t, local.Close())
 	filter := (&treeDownload{Tree: Tree{Local: local}}).newNameFilter(&orphanFinder{})
 	_, firstErr := filter(&Target{Path: "A"})
 	_, secondErr := filter(&Target{Path: "a"})
@@ -65,7 +67,7 @@ func TestLargeDirectoryIsForgottenOnlyIfItDistinguishesAllNames(t *testing.T) {
 	for _, ignoresCase := range []bool{false, true} {
 		detector := collisionDetector{isSameName: func(_, first, second string) bool { return ignoresCase && strings.EqualFold(first, second) }}
 		for index := range maxRememberedNameCount + 1 {
-			requireSuccess(t, detector.checkPath(fmt.Sprintf("A%06d", index)))
+			require.NoError(t, detector.checkPath(fmt.Sprintf("A%06d", index)))
 		}
 		if err := detector.checkPath("a000000"); (err != nil) != ignoresCase || (detector.levels[0].namesByFoldedName != nil) != ignoresCase {
 			t.Errorf("ignoresCase=%v: checkPath = %v with %d remembered names", ignoresCase, err, len(detector.levels[0].namesByFoldedName))

@@ -10,14 +10,15 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestConcurrentVersionsWithOneSizeAndTimeNeverShareAHash(t *testing.T) {
 	const versionCount, roundCount = 4, 1500
 	treePath := t.TempDir()
 	local, err := os.OpenRoot(treePath)
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, local.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, local.Close()) }()
 	cache := hashcache.Open(t.TempDir(), treePath)
 	defer cache.Close()
 	writer := &smallFileWriter{ctx: t.Context(), saver: newTestSaver(local, func(_ *Target, err error) {
@@ -33,7 +34,7 @@ func TestConcurrentVersionsWithOneSizeAndTimeNeverShareAHash(t *testing.T) {
 			data := []byte{version}
 			target := &Target{client.File{Size: 1, BLAKE3: content.DescribeBytes(data).ID, Modified: time.Unix(1e9, 0)}, "file"}
 			file := &smallFile{target, ".", fmt.Sprint(version), data}
-			requireSuccess(t, writer.createPartial(local, file, func(*os.File) error { return nil }))
+			require.NoError(t, writer.createPartial(local, file, func(*os.File) error { return nil }))
 			renames.Go(func() {
 				<-start
 				writer.commitFile(local, file, nil)
@@ -42,9 +43,9 @@ func TestConcurrentVersionsWithOneSizeAndTimeNeverShareAHash(t *testing.T) {
 		close(start)
 		renames.Wait()
 		info, err := local.Lstat("file")
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		data, err := local.ReadFile("file")
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if facts, isHit := cache.Lookup("file", info); isHit && facts.BLAKE3 != content.DescribeBytes(data).ID {
 			t.Fatalf("version=%v has the hash of another", data)
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func newTestSaver(local *os.Root, report func(*Target, error)) Saver {
@@ -48,7 +49,7 @@ func TestBatchGetsItsNamesOnlyAfterASuccessfulSync(t *testing.T) {
 	const fileCount = 2 * minBatchFileCount
 	for syncErr, expectedCount := range map[error]int{nil: fileCount, syscall.EIO: 0} {
 		local, err := os.OpenRoot(t.TempDir())
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		var reportCount atomic.Int64
 		writer := &smallFileWriter{ctx: t.Context(), saver: newTestSaver(local, func(target *Target, err error) {
 			if reportCount.Add(1); !errors.Is(err, syncErr) {
@@ -68,7 +69,7 @@ func TestBatchGetsItsNamesOnlyAfterASuccessfulSync(t *testing.T) {
 		if len(named) != expectedCount || len(all) != expectedCount || reportCount.Load() != fileCount || target.syncCount.Load() != 1 {
 			t.Errorf("syncErr=%v: %d named files among %d, after %d reports and %d syncs", syncErr, len(named), len(all), reportCount.Load(), target.syncCount.Load())
 		}
-		requireSuccess(t, local.Close())
+		require.NoError(t, local.Close())
 	}
 }
 
@@ -81,7 +82,7 @@ func (*otherVolume) Close() error                  { return nil }
 func TestFileOnAnotherDeviceDoesNotDependOnASyncOfTheVolume(t *testing.T) {
 	const fileCount = 2 * minBatchFileCount
 	local, err := os.OpenRoot(t.TempDir())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	writer, target := &smallFileWriter{ctx: t.Context(), saver: newTestSaver(local, func(*Target, error) {})}, &otherVolume{}
 	synctest.Test(t, func(*testing.T) {
 		writer.startOnce.Do(func() { writer.startStages(target) })
@@ -93,7 +94,7 @@ func TestFileOnAnotherDeviceDoesNotDependOnASyncOfTheVolume(t *testing.T) {
 	if named, _ := fs.Glob(local.FS(), "file*"); len(named) != fileCount || target.syncCount.Load() != 0 {
 		t.Errorf("fileCount=%d after syncCount=%d, expected %d and 0", len(named), target.syncCount.Load(), fileCount)
 	}
-	requireSuccess(t, local.Close())
+	require.NoError(t, local.Close())
 }
 
 // BenchmarkSmallFiles saves 37,000 files of 10 kB from memory, nearly in order. TMPDIR selects the file system.

@@ -23,15 +23,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func generateBytes(size int) []byte {
 	data := make([]byte, size)
@@ -46,15 +40,15 @@ func startMount(t *testing.T, mesh *apitest.Mesh, directory string, outageTimeou
 		t.Skip(err)
 	}
 	archive, err := client.Open(mesh.ArchiveFile, client.Options{})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, archive.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, archive.Close()) })
 	ctx, cancel := context.WithCancel(t.Context())
 	cache, err := client.NewCache(archive, client.CacheOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	snapshot, err := cache.OpenSnapshot(ctx, client.SnapshotOptions{Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	mountPoint = filepath.Join(t.TempDir(), "a, b")
-	requireNoError(t, os.Mkdir(mountPoint, 0o755))
+	require.NoError(t, os.Mkdir(mountPoint, 0o755))
 	mounted, ended := make(chan struct{}), make(chan struct{})
 	var serveErr error
 	go func() {
@@ -69,7 +63,7 @@ func startMount(t *testing.T, mesh *apitest.Mesh, directory string, outageTimeou
 		<-ended
 		return serveErr
 	}
-	t.Cleanup(func() { requireNoError(t, stop()) })
+	t.Cleanup(func() { require.NoError(t, stop()) })
 	select {
 	case <-mounted:
 	case <-ended:
@@ -109,7 +103,7 @@ func TestMountShowsOneEpochOfOneDirectory(t *testing.T) {
 	for name, data := range files {
 		checkContent(t, mountPoint, name, data)
 	}
-	requireNoError(t, fstest.TestFS(os.DirFS(filepath.Join(mountPoint, "a")), "b/c"))
+	require.NoError(t, fstest.TestFS(os.DirFS(filepath.Join(mountPoint, "a")), "b/c"))
 	if entries, err := os.ReadDir(mountPoint); len(entries) != len(files) {
 		t.Errorf("entries=%v err=%v, expected %d", entries, err, len(files))
 	}
@@ -136,11 +130,11 @@ func TestLargeListingIsCompleteAfterASeek(t *testing.T) {
 	mesh.Publish(files)
 	mountPoint, _ := startMount(t, mesh, "", 0)
 	directory, err := os.Open(mountPoint)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, directory.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, directory.Close()) }()
 	for _, count := range []int{700, len(expected), len(expected)} {
 		_, err = directory.Seek(0, io.SeekStart)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual, err := directory.Readdirnames(count); !slices.Equal(actual, expected[:count]) {
 			t.Fatalf("nameCount=%d err=%v, expected the first %d", len(actual), err, count)
 		}
@@ -180,14 +174,14 @@ func TestRetiredFileIsAnIOErrorEvenFromTheKernelCache(t *testing.T) {
 	checkContent(t, mountPoint, "cached", large)
 	checkContent(t, mountPoint, "replaced", []byte{4})
 	open, err := os.Open(mountPoint + "/cached")
-	requireNoError(t, err)
-	defer func() { requireNoError(t, open.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, open.Close()) }()
 	mesh.Publish(map[string][]byte{"set/replaced": {7}})
 	mesh.Source.RetireVersion("consent", "set/replaced", epoch)
 	mesh.Source.Retire("consent", "set/cached", "set/unread")
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	requireNoError(t, testnet.WaitUntil(ctx, func() error {
+	require.NoError(t, testnet.WaitUntil(ctx, func() error {
 		_, openErr := open.ReadAt(make([]byte, 1), 500_000)
 		if _, err := os.ReadFile(mountPoint + "/replaced"); !errors.Is(err, syscall.EIO) || !errors.Is(openErr, syscall.EIO) {
 			return errors.Join(errors.New("expected EIO twice"), err, openErr)
@@ -276,7 +270,7 @@ func TestMissIsAbsentOnceAConfirmedEpochLacksThePathToo(t *testing.T) {
 		}
 		mesh.Servers[0].IsIsolated.Store(false)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		requireNoError(t, testnet.WaitUntil(ctx, func() error {
+		require.NoError(t, testnet.WaitUntil(ctx, func() error {
 			if _, err := os.Stat(mountPoint + "/absent"); !errors.Is(err, fs.ErrNotExist) {
 				return errors.Join(errors.New("expected ENOENT"), err)
 			}
@@ -287,7 +281,7 @@ func TestMissIsAbsentOnceAConfirmedEpochLacksThePathToo(t *testing.T) {
 		checkReadError(t, mountPoint, "directory/later", expected)
 		checkContent(t, mountPoint, "file", []byte{1})
 		_, err := os.Stat(mountPoint + "/retired")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkReadError(t, mountPoint, "retired", syscall.EIO)
 	}
 }
@@ -301,9 +295,9 @@ func TestStopUnmountsDespiteAnOpenFile(t *testing.T) {
 		t.Errorf("a second mount: err=%v, expected ErrInvalidArgument", err)
 	}
 	open, err := os.Open(mountPoint + "/file")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer func() { _ = open.Close() }()
-	requireNoError(t, stop())
+	require.NoError(t, stop())
 	if _, err := os.Stat(mountPoint + "/file"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("stat after the unmount: err=%v, expected ErrNotExist", err)
 	}

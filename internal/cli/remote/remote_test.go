@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // setEnvironment replaces the AWS configuration with config and variables. No lookup of instance metadata happens.
@@ -20,9 +22,7 @@ func setEnvironment(t *testing.T, config string, variables ...string) {
 		}
 	}
 	path := filepath.Join(t.TempDir(), "config")
-	if err := os.WriteFile(path, []byte(config), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
 	for _, pair := range append(variables, "AWS_CONFIG_FILE="+path, "AWS_SHARED_CREDENTIALS_FILE="+path+".absent", "AWS_EC2_METADATA_DISABLED=true") {
 		name, value, _ := strings.Cut(pair, "=")
 		t.Setenv(name, value)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/remote"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var oldTime = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -60,8 +61,8 @@ func generateText(size int) string {
 
 func readImported(t *testing.T, tree *Tree) (string, error) {
 	reader, err := tree.OpenUnchanged(t.Context(), getFirstFile(tree))
-	requireNoError(t, err)
-	defer func() { requireNoError(t, reader.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, reader.Close()) }()
 	if remoteReader, ok := reader.(*remote.Reader); ok && tree.options.TemporaryBytes == 0 {
 		remoteReader.Prefetch()
 	}
@@ -121,12 +122,12 @@ func TestImportFindsTheHashesAndKeysWithAnyServerAndSpace(t *testing.T) {
 			t.Run(fmt.Sprint(name, temporaryBytes), func(t *testing.T) {
 				t.Parallel()
 				tree, err := openURLs(t, "URL/a\nURL/b", Options{TemporaryBytes: temporaryBytes}, handler)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				keys, err := tree.Scan(t.Context())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				actual, err := readImported(t, tree)
 				file := getFirstFile(tree)
-				requireNoError(t, err, tree.CheckUnchanged(t.Context()), tree.Close())
+				require.NoError(t, err, tree.CheckUnchanged(t.Context()), tree.Close())
 				if len(keys) != 2 || actual != text || file.BLAKE3 != content.DescribeBytes([]byte(text)).ID || file.Import.HasCopy != (temporaryBytes == 1<<30) {
 					t.Errorf("keyCount=%d, byteCount=%d, import=%+v; expected 2 keys, and the bytes and hash of the file", len(keys), len(actual), file.Import)
 				}
@@ -143,10 +144,10 @@ func TestFailedRangeOfAZipFileFailsTheSearch(t *testing.T) {
 		}
 		serveText(oldTime, generateText(blockBytes))(writer, request)
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = tree.Scan(t.Context())
 	checkResult(t, tree, err, "status=403")
-	requireNoError(t, tree.Close())
+	require.NoError(t, tree.Close())
 }
 
 func TestObjectThatChangesDuringTheImportIsRefused(t *testing.T) {
@@ -166,20 +167,20 @@ func TestObjectThatChangesDuringTheImportIsRefused(t *testing.T) {
 		tree, err := openURLs(t, "URL/a", Options{CacheDirectory: t.TempDir()}, func(writer http.ResponseWriter, request *http.Request) {
 			handler.Load().(http.HandlerFunc)(writer, request)
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = tree.Scan(t.Context())
-		requireNoError(t, err, tree.CheckUnchanged(t.Context()))
+		require.NoError(t, err, tree.CheckUnchanged(t.Context()))
 		handler.Store(test.after)
 		if _, err := readImported(t, tree); (err != nil) != test.isReadRefused {
 			t.Errorf("%s: read error=%v, expected isReadRefused=%t", name, err, test.isReadRefused)
 		}
 		checkResult(t, tree, tree.CheckUnchanged(t.Context()), `"a" changed`)
-		requireNoError(t, tree.Close())
+		require.NoError(t, tree.Close())
 		earlier := getFirstFile(tree)
 		tree, err = OpenURLList(t.Context(), filepath.Join(writeTree(t, map[string]string{"list": earlier.Import.Location}), "list"), tree.options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = tree.Scan(t.Context())
-		if requireNoError(t, err, tree.Close()); getFirstFile(tree).BLAKE3 == earlier.BLAKE3 {
+		if require.NoError(t, err, tree.Close()); getFirstFile(tree).BLAKE3 == earlier.BLAKE3 {
 			t.Errorf("%s: the next import has the hash from before the change", name)
 		}
 	}
@@ -188,13 +189,13 @@ func TestObjectThatChangesDuringTheImportIsRefused(t *testing.T) {
 func TestKeptCopiesStayWithinHalfOfTheTemporarySpace(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	tree, err := openURLs(t, "URL/a\nURL/b\nURL/c", Options{TemporaryBytes: 20}, serveText(oldTime, "data"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = tree.Scan(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	kept, err := tree.origin.(*remoteOrigin).space.getKept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	info, err := kept.Stat()
-	requireNoError(t, err, tree.Close())
+	require.NoError(t, err, tree.Close())
 	if info.Size() != 8 {
 		t.Errorf("keptBytes=%d, expected two files of 4", info.Size())
 	}
@@ -226,7 +227,7 @@ func TestBucketThatChangesDuringTheImportIsRefused(t *testing.T) {
 	} {
 		listing.Store(first + marker)
 		tree, err := OpenBucket(t.Context(), "s3://bucket/p", Options{IsAnonymous: true})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		listing.Store(later)
 		checkResult(t, tree, tree.CheckUnchanged(t.Context()), expectedError)
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // bzip2TestKey is testKey after bzip2 and base64.
@@ -17,7 +19,7 @@ const bzip2Mebibyte = "QlpoOTFBWSZTWegyV7MACAhAAIAUAAggADDMBSmmCAbEIB4u5IpwoSHQZ
 func TestKeyInABzip2OrZstandardFileIsFound(t *testing.T) {
 	bzipped, decodeErr := base64.StdEncoding.DecodeString(bzip2TestKey)
 	encoder, err := zstd.NewWriter(nil)
-	requireNoError(t, decodeErr, err)
+	require.NoError(t, decodeErr, err)
 	encodeZstandard := func(contents string) string {
 		return string(encoder.EncodeAll([]byte(contents+strings.Repeat("\n", 10_000)), nil)) // The padding prevents a raw block.
 	}
@@ -37,7 +39,7 @@ func TestKeyInABzip2OrZstandardFileIsFound(t *testing.T) {
 func TestBzip2SearchEndsAtItsOwnLimit(t *testing.T) {
 	key, keyErr := base64.StdEncoding.DecodeString(bzip2TestKey)
 	padding, err := base64.StdEncoding.DecodeString(bzip2Mebibyte)
-	requireNoError(t, keyErr, err)
+	require.NoError(t, keyErr, err)
 	for paddingMiB, expected := range map[int]int{15: 1, 16: 0} {
 		if actual := countKeys(t, strings.Repeat(string(padding), paddingMiB)+string(key)); actual != expected {
 			t.Errorf("paddingMiB=%d: keyCount=%d, expected %d", paddingMiB, actual, expected)

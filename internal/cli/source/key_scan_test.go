@@ -18,24 +18,18 @@ import (
 	"testing/fstest"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const testKey = "-----BEGIN PRIVATE KEY-----\n" + testKeyBody + "\n-----END PRIVATE KEY-----\n"
 
-func requireNoError(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openSingleFile(t *testing.T, contents string) (tree *Tree, path string) {
 	t.Helper()
 	path = filepath.Join(t.TempDir(), "data")
-	requireNoError(t, os.WriteFile(path, []byte(contents), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(contents), 0o600))
 	tree, err := OpenPath(path, Options{})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, tree.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, tree.Close()) })
 	return tree, path
 }
 
@@ -43,7 +37,7 @@ func countKeys(t *testing.T, contents string) int {
 	t.Helper()
 	tree, _ := openSingleFile(t, contents)
 	keys, err := tree.Scan(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return len(keys)
 }
 
@@ -51,21 +45,21 @@ func encodeGzip(t *testing.T, text string) string {
 	var output bytes.Buffer
 	writer := gzip.NewWriter(&output)
 	_, err := io.WriteString(writer, text)
-	requireNoError(t, err, writer.Close())
+	require.NoError(t, err, writer.Close())
 	return output.String()
 }
 
 func encodeZip(t *testing.T, members fstest.MapFS) string {
 	var output bytes.Buffer
 	writer := zip.NewWriter(&output)
-	requireNoError(t, writer.AddFS(members), writer.Close())
+	require.NoError(t, writer.AddFS(members), writer.Close())
 	return output.String()
 }
 
 func encodeTar(t *testing.T, members fstest.MapFS) string {
 	var output bytes.Buffer
 	writer := tar.NewWriter(&output)
-	requireNoError(t, writer.AddFS(members), writer.Close())
+	require.NoError(t, writer.AddFS(members), writer.Close())
 	return output.String()
 }
 
@@ -118,7 +112,7 @@ func TestExhaustedInnerLimitHidesNoOuterKey(t *testing.T) {
 	scanner := keyScanner{isFound: map[string]bool{}}
 	scanner.expandedBytes[1] = maxExpandedBytes - scanBufferBytes
 	padding := strings.Repeat("0", 4*scanBufferBytes)
-	requireNoError(t, scanner.scanStream(strings.NewReader(encodeGzip(t, encodeGzip(t, padding)+padding+testKey)), 0))
+	require.NoError(t, scanner.scanStream(strings.NewReader(encodeGzip(t, encodeGzip(t, padding)+padding+testKey)), 0))
 	if len(scanner.blocks) != 1 {
 		t.Errorf("keyCount=%d, expected 1", len(scanner.blocks))
 	}
@@ -129,7 +123,7 @@ func TestExhaustedGzipLimitHidesNoZippedKey(t *testing.T) {
 	file := strings.NewReader(encodeGzip(t, padding) + encodeZip(t, fstest.MapFS{"key": {Data: []byte(testKey + padding)}}))
 	scanner := keyScanner{file: io.NewSectionReader(file, 0, file.Size()), isFound: map[string]bool{}}
 	scanner.expandedBytes[0] = maxExpandedBytes - scanBufferBytes
-	requireNoError(t, scanner.scanContents(file))
+	require.NoError(t, scanner.scanContents(file))
 	if len(scanner.blocks) != 1 {
 		t.Errorf("keyCount=%d, expected 1", len(scanner.blocks))
 	}
@@ -218,7 +212,7 @@ func TestDataWithoutAKeyIsAccepted(t *testing.T) {
 
 func TestDecompressionEndsAtItsLimit(t *testing.T) {
 	scanner := keyScanner{expandedBytes: [maxCompressionDepth]int{maxExpandedBytes - decoderCostBytes - 1}}
-	requireNoError(t, scanner.scanStream(strings.NewReader(encodeGzip(t, strings.Repeat("0", 4*scanBufferBytes))), 0))
+	require.NoError(t, scanner.scanStream(strings.NewReader(encodeGzip(t, strings.Repeat("0", 4*scanBufferBytes))), 0))
 	if excess := scanner.expandedBytes[0] - maxExpandedBytes; excess < 0 || excess > scanBufferBytes {
 		t.Errorf("expandedBytes=%d, expected at most one buffer above %d", scanner.expandedBytes[0], maxExpandedBytes)
 	}
@@ -253,7 +247,7 @@ func TestZipInAStoredBlockHidesNoKeyOfItsGzipStream(t *testing.T) {
 	var output bytes.Buffer
 	zipFile := encodeZip(t, fstest.MapFS{"photo": {}})
 	output.WriteString(gzipMagic + string(make([]byte, 8))) // The last byte starts a stored block.
-	requireNoError(t, binary.Write(&output, binary.LittleEndian, []uint16{uint16(len(zipFile)), ^uint16(len(zipFile))}))
+	require.NoError(t, binary.Write(&output, binary.LittleEndian, []uint16{uint16(len(zipFile)), ^uint16(len(zipFile))}))
 	const gzipHeaderBytes = 10
 	output.WriteString(zipFile + encodeGzip(t, testKey+strings.Repeat("\n", 10_000))[gzipHeaderBytes:])
 	for _, prefix := range []string{"", zipFile} {
@@ -287,7 +281,7 @@ func TestZipMemberEndsCleanlyOnlyWithItsChecksum(t *testing.T) {
 		member: zip.ErrChecksum,
 	} {
 		expanded, err := openZipMember(&lookaheadReader{source: bufio.NewReaderSize(strings.NewReader(contents), scanBufferBytes)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for range 2 {
 			if _, err := io.ReadAll(expanded); !errors.Is(err, expected) {
 				t.Errorf("contents=%q: error=%v, expected %v", contents, err, expected)

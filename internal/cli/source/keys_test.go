@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // testKeyBody is an Ed25519 key whose base64 form has both characters that encoders escape.
@@ -16,14 +17,10 @@ func TestReadPrivateKeysRecoversAnEmbeddedKey(t *testing.T) {
 	lines := []string{"-----BEGIN PRIVATE KEY-----", testKeyBody, "-----END PRIVATE KEY-----"}
 	plain := strings.Join(lines, "\n") + "\n"
 	expected, err := signing.ParsePrivateKey([]byte(plain))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	quote := func(value any) string {
 		data, err := json.MarshalIndent(value, "", " ")
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		return string(data)
 	}
 	for name, text := range map[string]string{

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func getFirstFile(tree *Tree) File {
@@ -25,8 +26,8 @@ func getFirstFile(tree *Tree) File {
 
 func readFingerprint(t *testing.T, path string) hashcache.Fingerprint {
 	opened, err := os.Open(path)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, opened.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
 	return hashcache.ReadFingerprint(opened)
 }
 
@@ -45,10 +46,10 @@ func waitUntilSettled(t *testing.T, path string) {
 // scanPath returns the scanned tree, and the number of its keys.
 func scanPath(t *testing.T, path string, options Options) (*Tree, int) {
 	tree, err := OpenPath(path, options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, tree.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, tree.Close()) })
 	keys, err := tree.Scan(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return tree, len(keys)
 }
 
@@ -71,7 +72,7 @@ func TestRewriteWithTheSameSizeAndTimeIsDetected(t *testing.T) {
 		tree, _ := scanPath(t, path, Options{})
 		file, written := getFirstFile(tree), path+test.suffix
 		for readFingerprint(t, path).Digest == file.Fingerprint.Digest {
-			requireNoError(t, os.WriteFile(written, []byte(test.contents), 0o600), os.Chtimes(written, time.Time{}, file.GetModifiedTime()), os.Rename(written, path))
+			require.NoError(t, os.WriteFile(written, []byte(test.contents), 0o600), os.Chtimes(written, time.Time{}, file.GetModifiedTime()), os.Rename(written, path))
 		}
 		opened, err := tree.OpenUnchanged(t.Context(), file)
 		if err == nil {
@@ -89,9 +90,9 @@ func TestFinalCheckDetectsARewriteThatChangesNoTime(t *testing.T) {
 	path := filepath.Join(writeTree(t, map[string]string{"data": "data"}), "data")
 	tree, _ := scanPath(t, path, Options{})
 	file := getFirstFile(tree)
-	requireNoError(t, os.WriteFile(path, []byte("DATA"), 0o600), os.Chtimes(path, time.Time{}, file.GetModifiedTime()))
+	require.NoError(t, os.WriteFile(path, []byte("DATA"), 0o600), os.Chtimes(path, time.Time{}, file.GetModifiedTime()))
 	file.Fingerprint = hashcache.Fingerprint{Digest: readFingerprint(t, path).Digest} // As on a file system with coarse times.
-	requireNoError(t, tree.files.set(file.Name, file))
+	require.NoError(t, tree.files.set(file.Name, file))
 	if err := tree.CheckUnchanged(t.Context()); err == nil || !strings.Contains(err.Error(), `"data" changed`) {
 		t.Errorf("CheckUnchanged = %v, expected an error that names the file", err)
 	}
@@ -113,13 +114,13 @@ func TestUnchangedFileIsNotReadUnlessRehashed(t *testing.T) {
 		cached.KeyScanVersion = test.keyScanVersion
 		cache := hashcache.Open(cacheDirectory, directory)
 		opened, err := os.Open(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = cache.Compute("data", opened, func() (hashcache.Facts, error) { return cached, nil })
-		requireNoError(t, err, opened.Close())
+		require.NoError(t, err, opened.Close())
 		cache.Close()
 		for _, rehashes := range []bool{test.rehashes, false} { // The first scan corrects the entry.
 			tree, _ := scanPath(t, directory, Options{CacheDirectory: cacheDirectory, Rehashes: rehashes})
-			requireNoError(t, tree.CheckUnchanged(t.Context()))
+			require.NoError(t, tree.CheckUnchanged(t.Context()))
 			if actual := getFirstFile(tree).BLAKE3 == cached.BLAKE3; actual != test.isCached {
 				t.Errorf("%+v: isCached=%t", test, actual)
 			}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func writeTree(t *testing.T, files map[string]string) string {
@@ -17,12 +19,8 @@ func writeTree(t *testing.T, files map[string]string) string {
 	directory := t.TempDir()
 	for name, contents := range files {
 		path := filepath.Join(directory, name)
-		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-			t.Fatal(err)
-		}
-		if err := os.WriteFile(path, []byte(contents), 0o644); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(t, os.WriteFile(path, []byte(contents), 0o644))
 	}
 	return directory
 }
@@ -36,21 +34,17 @@ func checkResult(t *testing.T, tree *Tree, err error, expectedError string) (nam
 		return nil
 	}
 	for file, err := range tree.ListFiles() {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		names = append(names, file.Name)
 	}
-	if err := tree.Close(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, tree.Close())
 	return names
 }
 
 func TestLinkOutOfTheTreeIsNeverRead(t *testing.T) {
 	directory := filepath.Join(writeTree(t, map[string]string{"secret": "s", "tree/a": "a"}), "tree")
 	for name, target := range map[string]string{"inside": "a", "outside": "../secret"} {
-		if err := os.Symlink(target, filepath.Join(directory, name)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.Symlink(target, filepath.Join(directory, name)))
 	}
 	tree, err := OpenPath(directory, Options{})
 	checkResult(t, tree, err, `"outside" is not a regular file inside the source`)
@@ -134,9 +128,9 @@ func TestLargeSourceMovesToTemporaryFilesThatCloseDeletes(t *testing.T) {
 	maxResidentCount = 2
 	t.Setenv("TMPDIR", temporaryDirectory)
 	tree, err := OpenBag(t.Context(), directory, Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = tree.ApplyFilter(Filter{})
-	requireNoError(t, err, tree.CheckUnchanged(t.Context()))
+	require.NoError(t, err, tree.CheckUnchanged(t.Context()))
 	expected := []string{"a.txt", "a/b", "a0", "bag-info.txt", "bagit.txt", "data/%7Ea", "data/100%.txt", "manifest-md5.txt"}
 	isSpilled := tree.files.database != nil
 	actual := checkResult(t, tree, nil, "")

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestFilterLeavesOutVersionControlAndPatterns(t *testing.T) {
@@ -37,17 +39,13 @@ func TestFilterLeavesOutVersionControlAndPatterns(t *testing.T) {
 
 func TestLinkToADirectoryCountsAsACopyUnlessItIsALoop(t *testing.T) {
 	directory := writeTree(t, map[string]string{"v1/data": "a"})
-	if err := os.Symlink("v1", filepath.Join(directory, "latest")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Symlink("v1", filepath.Join(directory, "latest")))
 	expected := []string{"latest/data", "v1/data"}
 	tree, err := OpenPath(directory, Options{})
 	if actual := checkResult(t, tree, err, ""); !slices.Equal(actual, expected) {
 		t.Errorf("files=%q, expected %q", actual, expected)
 	}
-	if err := os.Symlink("..", filepath.Join(directory, "v1", "parent")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Symlink("..", filepath.Join(directory, "v1", "parent")))
 	tree, err = OpenPath(directory, Options{})
 	checkResult(t, tree, err, `"latest/parent" is a link to a directory that contains it`)
 	tree, err = OpenPath(directory, Options{SkipSpecial: true})
@@ -69,10 +67,10 @@ func TestLinkToExcludedContentIsRefused(t *testing.T) {
 		".git": true, ".git/config": true, "private": true, "private/file": true, "v1": true, "v1/data": false, ".git/annex/objects/hash": false,
 	} {
 		directory := writeTree(t, map[string]string{".git/config": "secret", ".git/annex/objects/hash": "a", "private/file": "secret", "v1/secret": "secret", "v1/data": "a"})
-		requireNoError(t, os.Symlink(target, filepath.Join(directory, "link")))
+		require.NoError(t, os.Symlink(target, filepath.Join(directory, "link")))
 		tree, err := OpenPath(directory, Options{Filter: filter})
 		if err == nil {
-			requireNoError(t, tree.Close())
+			require.NoError(t, tree.Close())
 		}
 		if (err != nil) != isRefused {
 			t.Errorf("target=%q: OpenPath = %v, expected isRefused=%t", target, err, isRefused)
@@ -86,12 +84,12 @@ func TestLinkToExcludedContentIsRefused(t *testing.T) {
 
 func TestAnnexedFileOfASubmoduleIsListed(t *testing.T) {
 	directory := writeTree(t, map[string]string{".git/modules/raw/annex/objects/hash": "a", ".git/modules/raw/config": "secret", "raw/README": "a"})
-	requireNoError(t, os.Symlink("../.git/modules/raw", filepath.Join(directory, "raw/.git")), os.Symlink(".git/annex/objects/hash", filepath.Join(directory, "raw/data")))
+	require.NoError(t, os.Symlink("../.git/modules/raw", filepath.Join(directory, "raw/.git")), os.Symlink(".git/annex/objects/hash", filepath.Join(directory, "raw/data")))
 	tree, err := OpenPath(directory, Options{})
 	if actual, expected := checkResult(t, tree, err, ""), []string{"raw/README", "raw/data"}; !slices.Equal(actual, expected) {
 		t.Errorf("files=%q, expected %q", actual, expected)
 	}
-	requireNoError(t, os.Symlink(".git/config", filepath.Join(directory, "raw/link")))
+	require.NoError(t, os.Symlink(".git/config", filepath.Join(directory, "raw/link")))
 	tree, err = OpenPath(directory, Options{})
 	checkResult(t, tree, err, "which is left out")
 }
@@ -99,7 +97,7 @@ func TestAnnexedFileOfASubmoduleIsListed(t *testing.T) {
 func TestLinkToAnExcludedAnnexedFileIsRefused(t *testing.T) {
 	for _, target := range []string{"v1", "v1/", "v1/secret"} {
 		t.Chdir(writeTree(t, map[string]string{".git/annex/objects/hash": "secret", "v1/data": "a"}))
-		requireNoError(t, os.Symlink("../.git/annex/objects/hash", "v1/secret"), os.Symlink(target, "latest"))
+		require.NoError(t, os.Symlink("../.git/annex/objects/hash", "v1/secret"), os.Symlink(target, "latest"))
 		tree, err := OpenPath(".", Options{Filter: Filter{Patterns: []string{"/v1/secret"}}})
 		checkResult(t, tree, err, `resolves to "v1/secret"`)
 	}
@@ -108,7 +106,7 @@ func TestLinkToAnExcludedAnnexedFileIsRefused(t *testing.T) {
 func TestOnlyAPermanentErrorSkipsALink(t *testing.T) {
 	for target, expected := range map[string]bool{"absent": true, "link": true, "data/child": true, "data": false} {
 		tree, path := openSingleFile(t, "data")
-		requireNoError(t, os.Symlink(target, filepath.Join(filepath.Dir(path), "link")))
+		require.NoError(t, os.Symlink(target, filepath.Join(filepath.Dir(path), "link")))
 		for _, code := range []syscall.Errno{syscall.ELOOP, syscall.EIO} {
 			if actual := tree.isSkippable("link", &fs.PathError{Op: "statat", Err: code}); actual != expected {
 				t.Errorf("target=%q error=%v: isSkippable = %t, expected %t", target, code, actual, expected)

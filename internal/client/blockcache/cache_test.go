@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func newTestKey(number int) Key { return Key{ID: content.ID{1, byte(number), byte(number >> 8)}} }
@@ -112,9 +113,7 @@ func TestAnyMixOfOldAndNewPagesCausesOnlyMisses(t *testing.T) {
 				copy(mixed[offset:offset+unitBytes], images[rand.N(len(images))][offset:])
 			}
 		}
-		if err := os.WriteFile(path, mixed, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, mixed, 0o600))
 		c = New(config)
 		for number, data := range objects {
 			readObject(t, c, number, data)
@@ -137,9 +136,7 @@ func TestMemoryReplacesAFailedFileForAMinute(t *testing.T) {
 				config.OnError = func(error) { errorCount++ }
 				c := New(config)
 				c.WriteBlocks(newTestKey(0), data)
-				if err := damage(c, path); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, damage(c, path))
 				c.WriteBlocks(newTestKey(1), data)
 				if c.WriteBlocks(newTestKey(2), data); readObject(t, c, 2, data) != len(data) || errorCount != 1 {
 					t.Errorf("errorCount=%d, expected 1 and a cache that works", errorCount)

@@ -18,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/renewal"
 )
 
@@ -40,9 +41,7 @@ func openDelayedClient(t *testing.T, delays delayedLocationsTransport) *session.
 		archive.ServerURLs = append(archive.ServerURLs, "http://"+host)
 	}
 	c, err := session.New(archive, model.Options{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, errors.ErrUnsupported }})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = c.Close() })
 	c.HTTPClient.Transport = delays
 	c.Genesis.Policy.EpochInterval = time.Hour

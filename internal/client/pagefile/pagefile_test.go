@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func FuzzFileReturnsOnlyPagesWithTheirHash(f *testing.F) {
@@ -14,9 +15,7 @@ func FuzzFileReturnsOnlyPagesWithTheirHash(f *testing.F) {
 	f.Add(append(binary.LittleEndian.AppendUint32(make([]byte, hashSize), 2), make([]byte, 8+2)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		directory, key := t.TempDir(), signing.Hash{}
-		if err := os.WriteFile(filepath.Join(directory, key.String()), data, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(filepath.Join(directory, key.String()), data, 0o600))
 		file := Open(directory, key)
 		if file == nil {
 			t.Fatal("Open has not replaced the damaged file")

@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -32,9 +33,7 @@ func TestOneListCannotSupplyTheURLOfAServerWithoutAnAttestation(t *testing.T) {
 	joined := protocol.Mirror{ID: identity.PublicKey{2}, URL: "https://joined.example"}
 	statement := attestation.Statement{UnixMilli: 1, PublicURL: "https://signed.example"}
 	attested, err := attestation.Sign(signing.GenerateKey(), signing.Hash{}, statement)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	signed := MeshView{Latest: map[identity.PublicKey]attestation.Verified{online.ID: {}, joined.ID: attested}}
 	for _, isVerified := range []bool{false, true} {
 		forged := protocol.Mirror{ID: identity.PublicKey{3}, URL: "https://forged.example", Verified: isVerified}

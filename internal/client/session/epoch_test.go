@@ -8,6 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func FuzzDamagedCheckpointFileIsIgnored(f *testing.F) {
@@ -17,12 +18,8 @@ func FuzzDamagedCheckpointFileIsIgnored(f *testing.F) {
 	f.Add(signing.Encode(checkpointFile{Version: checkpointFileVersion, Header: header, Voters: voters, HeaderHash: header.Hash()}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		tracker, err := newEpochTracker(signing.Hash{}, certificate.Checkpoint{}, t.TempDir())
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := os.WriteFile(tracker.filePath, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(tracker.filePath, data, 0o600))
 		if actual, err := tracker.load(); err != nil || (actual.Header != (certificate.Header{}) && (actual.Header != header || getSavedKeys(actual).HashVoters() != keys.HashVoters())) {
 			t.Errorf("checkpoint=%+v, expected none or header=%+v with its voters", actual, header)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -14,9 +15,7 @@ func TestHolderMapKeepsFormerHoldersAsUnverifiedUntilTheyExpire(t *testing.T) {
 		return []protocol.MirrorShards{{Mirror: protocol.Mirror{URL: url, Verified: true}, Shards: protocol.EncodeShards(slices.Values([]uint32{3}))}}
 	}
 	previous, err := newHolderMap(slices.Concat(report("http://former"), report("http://current")), 16, nil, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	previous.listedAt[0] = time.Now().Add(-time.Hour)
 	for maxAge, expected := range map[time.Duration][]download.Mirror{
 		2 * time.Hour: {{URL: "http://current", Verified: true}, {URL: "http://former"}},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -16,9 +17,7 @@ func TestLookupsUseARegionThatIsMeasuredAfterTheHolderMap(t *testing.T) {
 	list, err := newServerList(downloader, "", &trustfile.File{
 		ServerURLs: []string{near.URL, far.URL}, ServerRegions: map[string]string{near.URL: "eu", far.URL: "oc"},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	downloader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.AssumeRoundTrip("oc", 280*time.Millisecond) })
 	list.setLearned([]download.Mirror{near, far}, map[string][]download.Mirror{"eu": {near}, "oc": {far}})
 	downloader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.AssumeRoundTrip("eu", 20*time.Millisecond) })

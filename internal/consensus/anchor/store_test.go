@@ -2,7 +2,6 @@ package anchor
 
 import (
 	"bytes"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var archive = membershiptest.New(2, 2)
@@ -22,26 +22,19 @@ func openStore(t *testing.T, path string) *Store {
 	t.Helper()
 	file := trustfile.File{Genesis: archive.Genesis, ArchiveID: archive.ID, Checkpoint: certificate.GenesisCheckpoint(archive.Genesis)}
 	store, err := Open(path, file, slog.New(slog.DiscardHandler))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return store
-}
-
-func requireSuccess(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestSaveErrorLastsUntilTheAnchorIsWritten(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "anchor.json")
 	store := openStore(t, path)
-	requireSuccess(t, os.Mkdir(path, 0o700))
+	require.NoError(t, os.Mkdir(path, 0o700))
 	if store.SaveVoting(epoch.Anchor{LockEpoch: 1, LockRank: 1}, certificate.Checkpoint{}, certificate.Quorum{}) == nil || store.GetSaveError() == nil {
 		t.Error("no error, although a directory has the anchor's path")
 	}
-	requireSuccess(t, os.Remove(path), store.SaveCheckpoint(certificate.Checkpoint{}, certificate.Quorum{}, nil), store.GetSaveError())
+	require.NoError(t, os.Remove(path), store.SaveCheckpoint(certificate.Checkpoint{}, certificate.Quorum{}, nil), store.GetSaveError())
 	if actual := openStore(t, path).Get().Voting.LockEpoch; actual != 1 {
 		t.Errorf("lockEpoch=%d after the next write, expected 1", actual)
 	}
@@ -50,7 +43,7 @@ func TestSaveErrorLastsUntilTheAnchorIsWritten(t *testing.T) {
 func TestUnreadableAnchorIsNotTakenForLost(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "anchor.json")
-	requireSuccess(t, os.Symlink(path, path))
+	require.NoError(t, os.Symlink(path, path))
 	if _, err := Open(path, trustfile.File{Genesis: archive.Genesis, ArchiveID: archive.ID}, slog.New(slog.DiscardHandler)); err == nil {
 		t.Error("Open = nil for a file that fails with ELOOP")
 	}
@@ -74,10 +67,10 @@ func TestOnlyANewKeyOrAnEarlierReleaseGivesACompleteAnchor(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "anchor.json")
 		for suffix, data := range testCase.files {
-			requireSuccess(t, os.WriteFile(path+suffix, data, 0o600))
+			require.NoError(t, os.WriteFile(path+suffix, data, 0o600))
 		}
 		store := openStore(t, path)
-		requireSuccess(t, store.Create(testCase.state.Header, testCase.state.Members), store.SaveCheckpoint(used.Checkpoint(), used.Certificate.Commits, nil))
+		require.NoError(t, store.Create(testCase.state.Header, testCase.state.Members), store.SaveCheckpoint(used.Checkpoint(), used.Certificate.Commits, nil))
 		if actual := openStore(t, path); actual.Get().Voting.IsIncomplete != testCase.isIncomplete || actual.IsLost() {
 			t.Errorf("%s: anchor=%+v at the next start, expected isIncomplete=%t", name, actual.Get().Voting, testCase.isIncomplete)
 		}
@@ -89,16 +82,16 @@ func TestRecordEndsTheOldGenerationAndCompletesTheAnchorOnce(t *testing.T) {
 	path, source := filepath.Join(t.TempDir(), "anchor.json"), ledgertest.Open(t, archive)
 	base := source.Advance()
 	first := source.Recover(certificate.Record{Generation: 1})
-	requireSuccess(t, openStore(t, path).StopVotingBefore(first.Header.Epoch))
+	require.NoError(t, openStore(t, path).StopVotingBefore(first.Header.Epoch))
 	store := openStore(t, path)
 	if store.SaveVoting(epoch.Anchor{LockEpoch: 2, LockRank: 1, IsIncomplete: true}, base.Checkpoint(), base.Certificate.Commits) == nil {
 		t.Error("SaveVoting = nil for a lock of the old generation")
 	}
-	if requireSuccess(t, store.StartGeneration(first.Checkpoint())); store.Get().Voting.IsIncomplete || store.RequiredEpoch() != first.Header.Epoch {
+	if require.NoError(t, store.StartGeneration(first.Checkpoint())); store.Get().Voting.IsIncomplete || store.RequiredEpoch() != first.Header.Epoch {
 		t.Errorf("anchor=%+v, expected a complete one at epoch=%d", store.Get(), first.Header.Epoch)
 	}
 	lock := epoch.Anchor{LockEpoch: first.Header.Epoch + 1, LockRank: 1, IsIncomplete: true}
-	if requireSuccess(t, store.SaveVoting(lock, first.Checkpoint(), certificate.Quorum{}), store.StartGeneration(first.Checkpoint())); store.Get().Voting != lock {
+	if require.NoError(t, store.SaveVoting(lock, first.Checkpoint(), certificate.Quorum{}), store.StartGeneration(first.Checkpoint())); store.Get().Voting != lock {
 		t.Errorf("voting=%+v after a repeated StartGeneration, expected %+v", store.Get().Voting, lock)
 	}
 }
@@ -130,9 +123,7 @@ func TestRequiredEpochFollowsTheAnchorFileAndTheArchiveFile(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "anchor.json")
 		if testCase.anchorFile != nil {
-			if err := os.WriteFile(path, testCase.anchorFile, 0o600); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, os.WriteFile(path, testCase.anchorFile, 0o600))
 		}
 		file := trustfile.File{Genesis: founded.Genesis, ArchiveID: founded.ID, Checkpoint: checkpoints[testCase.archiveEpoch]}
 		store, err := Open(path, file, slog.New(slog.DiscardHandler))

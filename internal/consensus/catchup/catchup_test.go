@@ -21,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // testTimeout bounds a wait that only a defect exhausts.
@@ -64,9 +65,7 @@ func joinServer(t testing.TB, mesh *transporttest.Mesh, operator int, l *ledgert
 	key := l.Archive.Genesis.Members.Operators[operator].Voter
 	node := mesh.Join(key)
 	service, err := New(Config{Self: key, Ledger: l.Ledger, Network: tamperingNetwork{node, tamper}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return server{service, l, node}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // answerSnapshots makes a server answer successive snapshot requests with parts, and then repeat the last.
@@ -107,9 +108,7 @@ func TestChainWithoutATemporaryVoterIsNotImported(t *testing.T) {
 			source.Advance(changeset.Change{Membership: new(upgrade.Endorse(founded.ID, founded.AdminKey))})
 		}
 		chain, err := source.Chain(imported.Current().Header.Epoch)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		addTemporaryVoter(source)
 		state := source.Advance()
 		chain.Latest = state.Certificate
@@ -138,9 +137,7 @@ func TestOmittedChangeOfVotersIsNoFork(t *testing.T) {
 	state := source.Advance()
 	omitting := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: certificate.Chain{Latest: state.Certificate}, Members: state.Members}))
 	s := joinServer(t, mesh, 3, imported, nil)
-	if err := s.importFromPeer(t.Context(), omitting); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, s.importFromPeer(t.Context(), omitting))
 	s.ComparePeer(t.Context(), joinServer(t, mesh, 2, source, nil).self)
 	if err := s.CheckHalted(); err != nil {
 		t.Errorf("CheckHalted = %v, expected nil", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // newBranches returns two ledgers that share epoch 1. The first replaces a voter in epoch 4, and
@@ -99,9 +100,7 @@ func TestPeerThatWithholdsOrAltersTheAncestryHaltsNobody(t *testing.T) {
 		s := joinServer(t, mesh, 0, source.Fork(), nil)
 		advanceEpochs(source, 2*maxReplayedEpochCount)
 		chain, err := source.Chain(s.getEpoch())
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		alter(&chain)
 		peer := joinServer(t, mesh, 1, source, answerSnapshots(snapshotResponse{Chain: chain}))
 		if action, err := s.compareWith(t, peer), s.fetchFromPeer(t, peer); action != certificate.Ignore || err == nil {

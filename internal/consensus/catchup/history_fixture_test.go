@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // joinMirror connects the standby of operator, which does not vote.
@@ -20,9 +21,7 @@ func joinMirror(t *testing.T, mesh *transporttest.Mesh, operator int, l *ledgert
 	key := l.Archive.Genesis.Members.Operators[operator].VoterCandidates[1]
 	node := mesh.Join(key)
 	service, err := New(Config{Self: key, Ledger: l.Ledger, Network: node})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return server{service, l, node}
 }
 
@@ -38,9 +37,7 @@ func (s server) importFromPeer(ctx context.Context, peer server) error {
 
 // moveAnchor puts the anchor at the epoch of source.
 func (s server) moveAnchor(t *testing.T, source *ledgertest.Ledger) {
-	if err := s.anchor.SaveCheckpoint(source.Current().Checkpoint(), certificate.Quorum{}, nil); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, s.anchor.SaveCheckpoint(source.Current().Checkpoint(), certificate.Quorum{}, nil))
 }
 
 // compareWith returns the action that s has taken after a comparison with peer. It imports nothing.
@@ -112,7 +109,5 @@ func advanceAt(t *testing.T, l *ledgertest.Ledger, now time.Time) {
 	if err == nil {
 		err = l.Commit(certificatetest.Certify(l.Archive, l.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // runUntilReady reports whether s is ready after an hour in a synctest bubble.
@@ -34,9 +35,7 @@ func TestKnownIssueMovedFounderFindsNoPeer(t *testing.T) {
 		// The peer is reachable, but initialFile does not name it, and it does not dial the founder's new address.
 		mesh, peerKey := newMesh(t), archive.ServerKeys[7].Public()
 		peer, err := New(Config{Self: peerKey, Ledger: current.Ledger, Network: mesh.Join(peerKey)})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		close(peer.ready)
 		founder := joinServer(t, mesh, 0, empty, nil)
 		if founder.anchor, err = anchor.Open(filepath.Join(t.TempDir(), "anchor.json"), initialFile, slog.New(slog.DiscardHandler)); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // buildVoteMoves returns the parts of a chain in which the only operator moves its vote in every second epoch.
@@ -40,9 +41,7 @@ func TestChainHasAnyNumberOfFullPartsAndFewShortOnes(t *testing.T) {
 		peer := joinServer(t, mesh, 0, ledgertest.Open(t, sole), answerSnapshots(buildVoteMoves(sole, test.transitionCount, test.partTransitionCount)...))
 		self := sole.ServerKeys[2].Public()
 		s, err := New(Config{Self: self, Ledger: ledgertest.Open(t, sole).Ledger, Network: mesh.Join(self)})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		state := s.ledger.Current()
 		snapshot, err := s.fetchDescendant(t.Context(), state, s.buildPosition(state), peer.self)
 		if test.expectedError == "" && (err != nil || len(snapshot.Chain.Transitions) != test.transitionCount) {

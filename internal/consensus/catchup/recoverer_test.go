@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func (s server) newRecoverer() Recoverer {
@@ -25,9 +26,7 @@ func (s server) newRecoverer() Recoverer {
 func signWithKeys(t *testing.T, file *trustfile.RecoveryFile, keys ...signing.PrivateKey) {
 	t.Helper()
 	for _, key := range keys {
-		if err := file.Sign(key); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, file.Sign(key))
 	}
 }
 
@@ -35,20 +34,14 @@ func signWithKeys(t *testing.T, file *trustfile.RecoveryFile, keys ...signing.Pr
 func (s server) draftRecovery(t *testing.T, request DraftRequest) (trustfile.RecoveryFile, []string) {
 	t.Helper()
 	draft, err := s.newRecoverer().Draft(t.Context(), request)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if !draft.File.First.Recovery.Record.UsesOperatorKeys {
 		signWithKeys(t, &draft.File, s.ledger.Archive.AdminKey)
 	}
 	path := filepath.Join(t.TempDir(), "recovery.json")
-	if err := draft.File.Save(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, draft.File.Save(path))
 	file, err := trustfile.LoadRecoveryFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return file, draft.Warnings
 }
 
@@ -160,9 +153,7 @@ func TestRefusedRecoveryStopsNoVoter(t *testing.T) {
 	joinServer(t, mesh, 2, source.Fork(), nil) // With a quorum, the admins sign first.
 	joinServer(t, mesh, 3, source.Fork(), nil)
 	unsigned, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	unrelated, _ := voter.draftRecovery(t, DraftRequest{KnownRecords: trustfile.KnownRecords{{1}: 4}})
 	ofOtherArchive, _ := joinServer(t, newMesh(t), 0, foreign, nil).draftRecovery(t, DraftRequest{})
 	for name, testCase := range map[string]struct {
@@ -180,9 +171,7 @@ func (s server) accept(t *testing.T, source *ledgertest.Ledger) (string, error) 
 	var request AcceptRequest
 	if source != nil {
 		chain, err := source.Chain(0)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		request.Chain = signing.Encode(chain)
 	}
 	reason, err := s.newRecoverer().Accept(request)
@@ -240,9 +229,7 @@ func TestAcceptanceMakesAServerIntactOnceAndOnlyAtTheFirstHeader(t *testing.T) {
 	l, halts := ledgertest.Open(t, archive), &HaltStore{}
 	l.Advance()
 	first := l.Recover(certificate.Record{Generation: 1})
-	if err := halts.accept(first.HeaderHash); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, halts.accept(first.HeaderHash))
 	for index, state := range []*ledger.State{l.Advance(), first, first} {
 		store := anchor.NewInMemory(trustfile.Anchor{Voting: epoch.Anchor{IsIncomplete: true}})
 		if err := halts.ApplyAcceptance(state, store); err != nil || store.Get().Voting.IsIncomplete != (index != 1) {
@@ -286,9 +273,7 @@ func TestNoVoterCompletesAnUnfinishedRecovery(t *testing.T) {
 	keys := []signing.PrivateKey{archive.AdminKey, archive.OperatorKeys[1], archive.OperatorKeys[2]}
 	for _, usesOperatorKeys := range []bool{false, true} {
 		draft, err := voter.newRecoverer().Draft(t.Context(), DraftRequest{UsesOperatorKeys: usesOperatorKeys})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		accepted := []signing.PrivateKey{archive.FindServerKey(liar.self)}
 		for start := range keys {
 			file := draft.File
@@ -315,9 +300,7 @@ func TestCompleteRecoveryThatStartsLateDiscardsNoSave(t *testing.T) {
 	publishFiles(original, "later", 1)
 	liar := joinServer(t, mesh, 3, completed, nil)
 	signWithKeys(t, &file, archive.OperatorKeys[1], archive.OperatorKeys[2], archive.FindServerKey(liar.self), archive.AdminKey)
-	if err := completed.Current().History.StartGeneration(t.Context(), file.First, file.Members); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, completed.Current().History.StartGeneration(t.Context(), file.First, file.Members))
 	voter.requireAction(t, liar, certificate.AwaitAcceptance)
 	joinMirror(t, mesh, 0, original.Fork()).requireAction(t, liar, certificate.Follow)
 	if next, _ := voter.draftRecovery(t, DraftRequest{}); next.First.Recovery.Record.BaseHash != original.Current().HeaderHash ||

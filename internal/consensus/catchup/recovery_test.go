@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestReturningVoterUndoesARecovery(t *testing.T) {
@@ -104,9 +105,7 @@ func TestVotersThatContinuedTheOldGenerationHaltAndDiscardNothing(t *testing.T) 
 	voter := joinServer(t, mesh, 1, continued, nil)
 	openStore := func() *HaltStore {
 		store, err := OpenHaltStore(directory, slog.New(slog.DiscardHandler))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		return store
 	}
 	voter.halts = openStore()
@@ -170,9 +169,7 @@ func followsRecoveryBehindAnchor(t *testing.T, voterCount int) {
 	voter.moveAnchor(t, lost)
 	voter.requireAction(t, peer, certificate.AwaitAcceptance)
 	first, err := recovered.Current().History.FindRecovery()
-	if err := errors.Join(err, voter.halts.accept(first.Certificate.Header.Hash())); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(err, voter.halts.accept(first.Certificate.Header.Hash())))
 	voter.requireAction(t, peer, certificate.Follow)
 	if err := voter.Run(t.Context()); !errors.Is(err, ErrNewGeneration) {
 		t.Fatalf("Run = %v, expected ErrNewGeneration", err)
@@ -274,9 +271,7 @@ func TestDamagedAnchorRefusesDescendantsOfAFutureDatedBackup(t *testing.T) {
 		if err == nil {
 			voter.anchor, err = anchor.Open(path, file, slog.New(slog.DiscardHandler))
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 	})
 }
 
@@ -290,9 +285,7 @@ func TestLaggingPeersCertificateIsRefused(t *testing.T) {
 	publishFiles(fork, "fork", 1)
 	advanceEpochs(fork, 3*maxReplayedEpochCount)
 	importer, source := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil), joinServer(t, mesh, 1, newest, nil)
-	if err := importer.fetchFromPeer(t, source); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, importer.fetchFromPeer(t, source))
 	mesh.Leave(source.self)
 	joinServer(t, mesh, 2, fork, nil)
 	if stored, err := importer.Certificate(t.Context(), 2); !errors.Is(err, ledger.ErrNotStored) {
@@ -309,9 +302,7 @@ func TestSkippedCertificateIsFetchedOverASlowLink(t *testing.T) {
 		newest, mesh := ledgertest.Open(t, archive), newMesh(t)
 		advanceEpochs(newest, 2*maxReplayedEpochCount)
 		importer := joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
-		if err := importer.fetchFromPeer(t, joinServer(t, mesh, 1, newest, nil)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, importer.fetchFromPeer(t, joinServer(t, mesh, 1, newest, nil)))
 		mesh.SetDelay(certificateTimeout / 3)
 		if _, err := importer.Certificate(t.Context(), 3); err != nil {
 			t.Errorf("Certificate = %v with a round trip below certificateTimeout, expected nil", err)

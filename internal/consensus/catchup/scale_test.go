@@ -23,6 +23,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var (
@@ -71,9 +72,7 @@ func measureDirectory(b *testing.B, directory string) (byteCount float64) {
 		}
 		return err
 	})
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	return byteCount
 }
 
@@ -113,7 +112,7 @@ func BenchmarkScale(b *testing.B) {
 		measure(b, name, 1, func(int) {
 			s.poll(b.Context(), s.pickPeers(2*1), 1)
 			if s.getEpoch() < peer.getEpoch() {
-				requireNoError(b, s.importFromPeer(b.Context(), peer))
+				require.NoError(b, s.importFromPeer(b.Context(), peer))
 			}
 		})
 		s.waitUntilEqual(b, source)
@@ -129,7 +128,7 @@ func BenchmarkScale(b *testing.B) {
 		source.Apply(drawAdd())
 	}
 	synchronize("sync 100 scattered changes")
-	requireNoError(b, follower.Close())
+	require.NoError(b, follower.Close())
 	fmt.Printf("  disk=%.0f bytes per entry\n", measureDirectory(b, directory)/float64(source.Current().Header.FileCount))
 	heapBytes := measureLiveHeap()
 	measure(b, "open", 1, func(int) { follower = ledgertest.OpenDirectory(b, archive, directory, ledger.Options{}) })
@@ -140,13 +139,6 @@ func BenchmarkScale(b *testing.B) {
 	prefix := fmt.Sprintf("bulk-%x/", random.Uint32())
 	measureCommits(b, "5,000 adjacent adds", source, follower, 20, 5000, func(index int) changeset.Operation { return makeScaleAdd(prefix + makeScalePath(index)) })
 	measureCommits(b, "5,000 scattered adds", source, follower, 2, 5000, func(int) changeset.Operation { return drawAdd() })
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func measureReads(b *testing.B, l *ledgertest.Ledger, random *rand.Rand) {
@@ -172,7 +164,7 @@ func measureReads(b *testing.B, l *ledgertest.Ledger, random *rand.Rand) {
 	for _, name := range []string{"first audit sample of a shard", "later audit sample"} {
 		measure(b, name, 1000, func(index int) {
 			_, _, err := l.SampleObject(random, []uint32{uint32(index * 16)}, ledger.SampleFilter{ThroughEpoch: manifest.NewestEpoch, ByByte: true})
-			requireNoError(b, err)
+			require.NoError(b, err)
 		})
 	}
 	recorder := manifest.NewRecorder(l.Pages())
@@ -195,9 +187,9 @@ func measureCommits(b *testing.B, name string, source, follower *ledgertest.Ledg
 		}
 		measure(b, role+name, epochCount, func(epoch int) {
 			if roleIndex == 1 {
-				requireNoError(b, follower.CheckProposal(states[epoch].Header, sets[epoch]))
+				require.NoError(b, follower.CheckProposal(states[epoch].Header, sets[epoch]))
 			}
-			requireNoError(b, follower.Commit(states[epoch].Certificate, sets[epoch]))
+			require.NoError(b, follower.Commit(states[epoch].Certificate, sets[epoch]))
 		})
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // oneWayDelay is that between two continents.
@@ -151,13 +152,9 @@ func (s *testServer) collectWait() time.Duration {
 	s.mesh.t.Helper()
 	state := s.ledger.Current()
 	waits, err := s.CollectWaits(s.mesh.t.Context())
-	if err != nil {
-		s.mesh.t.Fatal(err)
-	}
+	require.NoError(s.mesh.t, err)
 	wait, err := waits.Verify(s.mesh.archive.ID, state.Checkpoint(), state.Header.Epoch)
-	if err != nil {
-		s.mesh.t.Fatal(err)
-	}
+	require.NoError(s.mesh.t, err)
 	return wait
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/deadline"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // An interrupted command leaves a certificate that such a voter may never receive.
@@ -89,9 +90,7 @@ func TestQuorumThatDeniesAnEpochPreventsItsAcknowledgement(t *testing.T) {
 			t.Errorf("CollectWaits = %v, expected an error while a quorum signs the parent", err)
 		}
 
-		if err := lagging.ledger.Commit(state.Certificate, changeset.Set{}); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, lagging.ledger.Commit(state.Certificate, changeset.Set{}))
 		if proposer.collectWait(); isDenied() {
 			t.Errorf("a quorum signs the parent %v after the acknowledgement of epoch=1", freshness.MaxWait)
 		}

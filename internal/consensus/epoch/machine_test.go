@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // These tests drive one machine with real signatures. Package simulation runs whole meshes.
@@ -70,9 +71,7 @@ func newReadyMachine(t testing.TB) *Machine {
 func receive(t testing.TB, m *Machine, voter int, message *Message) Effects {
 	t.Helper()
 	effects, err := m.Receive(0, testVoters[voter], message)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return effects
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // failingApplication proposes one header, and its first failureCount checks fail as they do without a free descriptor.
@@ -47,9 +48,7 @@ func TestWitnessRepeatsACheckThatHasFailed(t *testing.T) {
 				for _, to := range envelope.To {
 					queue = append(queue, func() {
 						next, err := machines[to].Receive(now, from, envelope.Message)
-						if err != nil {
-							t.Fatal(err)
-						}
+						require.NoError(t, err)
 						deliverEffects(to, next)
 					})
 				}

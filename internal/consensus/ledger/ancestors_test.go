@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestEveryFormOfALedgerProvesEveryAncestorAcrossAnUpgradeAndRecoveries(t *testing.T) {
@@ -31,12 +32,12 @@ func TestEveryFormOfALedgerProvesEveryAncestorAcrossAnUpgradeAndRecoveries(t *te
 	backupPath, restored := filepath.Join(directory, "backup"), ledgertest.Open(t, format1Archive)
 	writer.Go(func() { source.MaintainBackup(ctx, backupPath) })
 	for expected := source.Advance().Header; restored.Current().Header != expected; time.Sleep(time.Millisecond) {
-		requireNoError(t, restored.ImportBackup(t.Context(), backupPath))
+		require.NoError(t, restored.ImportBackup(t.Context(), backupPath))
 	}
 	cancel()
 	writer.Wait()
 	imported := source.Fork()
-	requireNoError(t, source.Close())
+	require.NoError(t, source.Close())
 	reopened := ledgertest.OpenDirectory(t, format1Archive, filepath.Join(directory, "ledger"), ledger.Options{})
 	for name, l := range map[string]*ledgertest.Ledger{"reopened": reopened, "imported": imported, "restored": restored} {
 		state := l.Advance()

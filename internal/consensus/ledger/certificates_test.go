@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestOnlyOldEmptyEpochsLoseTheirCertificates(t *testing.T) {
@@ -28,7 +29,7 @@ func TestOnlyOldEmptyEpochsLoseTheirCertificates(t *testing.T) {
 	if l.IsRecent(finalEpoch-recentCount-1) || !l.IsRecent(finalEpoch-recentCount) {
 		t.Errorf("IsRecent does not start at epoch=%d", finalEpoch-recentCount)
 	}
-	requireNoError(t, l.Close())
+	require.NoError(t, l.Close())
 	l = ledgertest.OpenDirectory(t, smallArchive, "/ledger", options)
 	for epoch, expected := range map[uint64]error{
 		0: nil, 1: ledger.ErrNotStored, publishedEpoch: nil, finalEpoch - recentCount - 1: ledger.ErrNotStored, finalEpoch - recentCount: nil, finalEpoch: nil,
@@ -51,7 +52,7 @@ func TestPartialChainsLeadToTheCurrentEpoch(t *testing.T) {
 	checkpoint := certificate.GenesisCheckpoint(archive.Genesis)
 	for _, expectedEpoch := range []uint64{1, 3, 4} {
 		chain, err := l.ChainTo(state, checkpoint.Header.Epoch, 1)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkpoint, err = checkpoint.Advance(archive.ID, chain)
 		if err != nil || checkpoint.Header.Epoch != expectedEpoch {
 			t.Fatalf("the part ends at epoch=%d with err=%v, expected epoch=%d", checkpoint.Header.Epoch, err, expectedEpoch)
@@ -64,7 +65,7 @@ func TestCompactionsKeepUpWithFlushes(t *testing.T) {
 	// Without compactions, a write blocks for good at L0StopWritesThreshold.
 	for range 200 {
 		l.Advance()
-		requireNoError(t, l.Flush())
+		require.NoError(t, l.Flush())
 	}
 	if actual := l.CountCompactions(); actual < 2 {
 		t.Errorf("compactionCount=%d, expected at least 2", actual)

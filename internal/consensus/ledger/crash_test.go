@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -22,11 +23,11 @@ import (
 func (w workload) verifyRecovery(t *testing.T, fileSystem vfs.FS, minEpoch uint64) {
 	t.Helper()
 	l, err := ledger.Open(directory, archive.Genesis, ledger.Options{FileSystem: fileSystem})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if epoch := l.Current().Header.Epoch; epoch < minEpoch {
 		t.Errorf("recovered epoch=%d, expected at least %d", epoch, minEpoch)
 	}
-	requireNoError(t, errors.Join(verifyIndex(t, l), l.Close(), w.run(t, fileSystem, new(atomic.Uint64))))
+	require.NoError(t, errors.Join(verifyIndex(t, l), l.Close(), w.run(t, fileSystem, new(atomic.Uint64))))
 }
 
 func TestPowerLossAtEveryWriteKeepsAcknowledgedEpochs(t *testing.T) {
@@ -39,7 +40,7 @@ func TestPowerLossAtEveryWriteKeepsAcknowledgedEpochs(t *testing.T) {
 	var mutex sync.Mutex
 	var acknowledged atomic.Uint64
 	w, memory, random := newWorkload(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
-	requireNoError(t, w.run(t, injectOnWrite(memory, func(errorfs.Op) error {
+	require.NoError(t, w.run(t, injectOnWrite(memory, func(errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		epoch := acknowledged.Load()
@@ -76,15 +77,15 @@ func TestWriteErrorAtEveryOperationLosesNothing(t *testing.T) {
 func rewriteFile(t *testing.T, fileSystem vfs.FS, path string, modify func([]byte) []byte) {
 	t.Helper()
 	file, err := fileSystem.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	data, err := io.ReadAll(file)
-	requireNoError(t, errors.Join(err, file.Close(), fileSystem.Remove(path)))
+	require.NoError(t, errors.Join(err, file.Close(), fileSystem.Remove(path)))
 	data = modify(data)
 	if data != nil {
 		file, err = fileSystem.Create(path, vfs.WriteCategoryUnspecified)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = file.Write(data)
-		requireNoError(t, errors.Join(err, file.Close()))
+		require.NoError(t, errors.Join(err, file.Close()))
 	}
 }
 
@@ -95,12 +96,12 @@ func TestDamagedFileGivesErrCorruptOrAConsistentEpoch(t *testing.T) {
 	for epoch := range 6 {
 		applyRandomEpoch(l, random)
 		if epoch == 1 || epoch == 3 {
-			requireNoError(t, l.Flush())
+			require.NoError(t, l.Flush())
 		}
 	}
-	requireNoError(t, l.Close())
+	require.NoError(t, l.Close())
 	names, err := memory.List(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	slices.Sort(names)
 	corruptCount := 0
 	for _, name := range names {
@@ -118,7 +119,7 @@ func TestDamagedFileGivesErrCorruptOrAConsistentEpoch(t *testing.T) {
 			})
 			if err := openAndVerify(t, damaged); errors.Is(err, ledger.ErrCorrupt) {
 				corruptCount++
-				requireNoError(t, errors.Join(ledger.DiscardIn(damaged, directory), openAndVerify(t, damaged)))
+				require.NoError(t, errors.Join(ledger.DiscardIn(damaged, directory), openAndVerify(t, damaged)))
 			} else if err != nil {
 				t.Errorf("file=%s trial=%d: err=%v, expected nil or ErrCorrupt", name, trial, err)
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestDiskIsFullOnlyWhileAWriteWaits(t *testing.T) {
@@ -25,6 +26,6 @@ func TestDiskIsFullOnlyWhileAWriteWaits(t *testing.T) {
 	go func() { result <- l.Commit(next, set) }()
 	waitForState(true)
 	disk.isFull.Store(false)
-	requireNoError(t, <-result)
+	require.NoError(t, <-result)
 	waitForState(false)
 }

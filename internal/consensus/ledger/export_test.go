@@ -1,6 +1,10 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
+)
 
 // SetMaxIncrementalEntryCount lowers the size from which an import rebuilds the index.
 func (l *Ledger) SetMaxIncrementalEntryCount(count int) { l.maxIncrementalEntryCount = count }
@@ -19,9 +23,7 @@ func (l *Ledger) MeasureBytes(t testing.TB) map[string]int {
 		byteCounts[string(key[:1])] += len(key) + len(value)
 		return true, nil
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return byteCounts
 }
 

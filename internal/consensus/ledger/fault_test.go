@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const directory = "/ledger"
@@ -72,7 +73,7 @@ func (w workload) run(t *testing.T, fileSystem vfs.FS, acknowledged *atomic.Uint
 
 // The tests in crash_test.go repeat the workload too often for the race detector, so it runs once here.
 func TestWorkloadKeepsTheIndexConsistent(t *testing.T) {
-	requireNoError(t, newWorkload(t).run(t, vfs.NewMem(), new(atomic.Uint64)))
+	require.NoError(t, newWorkload(t).run(t, vfs.NewMem(), new(atomic.Uint64)))
 }
 
 // fullDisk refuses new files and new data while isFull is set, and signals each refusal.
@@ -116,16 +117,16 @@ func TestFullDiskDelaysCommitsButNotReads(t *testing.T) {
 		t.Errorf("LookupID on a full disk = %+v, %v at epoch=%d, expected the record at epoch 1", record, err, l.Current().Header.Epoch)
 	}
 	disk.isFull.Store(false)
-	requireNoError(t, <-result)
+	require.NoError(t, <-result)
 
 	result = startBlockedCommit("c")
-	requireNoError(t, l.Close())
+	require.NoError(t, l.Close())
 	if err := <-result; !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("Commit during Close: err=%v, expected ENOSPC", err)
 	}
 
 	l = ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: disk})
-	requireNoError(t, verifyIndex(t, l.Ledger))
+	require.NoError(t, verifyIndex(t, l.Ledger))
 	next, set := l.Certify()
 	if err := l.Commit(next, set); !errors.Is(err, syscall.ENOSPC) || l.Current().Header.Epoch != 2 || len(l.Failed()) > 0 {
 		t.Errorf("Commit after opening on a full disk: err=%v at epoch=%d, expected ENOSPC at epoch 2 and no failure", err, l.Current().Header.Epoch)
@@ -134,6 +135,6 @@ func TestFullDiskDelaysCommitsButNotReads(t *testing.T) {
 	if err := l.Commit(next, set); err == nil || errors.Is(<-l.Failed(), ledger.ErrCorrupt) {
 		t.Errorf("Commit once there is space: err=%v, expected a failure that asks for reopening", err)
 	}
-	requireNoError(t, l.Close())
-	requireNoError(t, ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: disk}).Commit(next, set))
+	require.NoError(t, l.Close())
+	require.NoError(t, ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: disk}).Commit(next, set))
 }

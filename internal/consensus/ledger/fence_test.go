@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestAbandonedReplacementStaysRejectedInEveryCopyOfTheLedger(t *testing.T) {
@@ -30,12 +31,12 @@ func TestAbandonedReplacementStaysRejectedInEveryCopyOfTheLedger(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "ledger")
 	imported := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{})
 	imported.SetMaxIncrementalEntryCount(1) // The import rebuilds the index.
-	requireNoError(t, errors.Join(importFrom(t.Context(), imported.Ledger, source.Ledger, fetchFrom(source.Ledger)), imported.Close()))
+	require.NoError(t, errors.Join(importFrom(t.Context(), imported.Ledger, source.Ledger, fetchFrom(source.Ledger)), imported.Close()))
 	checkRejection("import and restart", ledgertest.OpenDirectory(t, archive, directory, ledger.Options{}), changeset.CodeFenced)
 
 	restored, backupPath := ledgertest.Open(t, archive), filepath.Join(t.TempDir(), "ledger.backup")
 	waitForBackup(t, source, backupPath)
-	requireNoError(t, restored.ImportBackup(t.Context(), backupPath))
+	require.NoError(t, restored.ImportBackup(t.Context(), backupPath))
 	checkRejection("backup", restored, changeset.CodeFenced)
 
 	recovered.Recover(certificate.Record{Generation: 1})

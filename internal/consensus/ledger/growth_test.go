@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var growthDuration = flag.Duration("growth-duration", 0, "run TestMeasureGrowth for this long; Pebble reclaims space only after 10 minutes")
@@ -80,7 +81,7 @@ func TestMeasureGrowth(t *testing.T) {
 	for deadline := time.Now().Add(*growthDuration); time.Now().Before(deadline); <-ticker.C {
 		if epoch := publishOneFile(l, &now); epoch%512 == 0 {
 			fileBytes := map[string]int64{}
-			requireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+			require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 				if err != nil {
 					return err
 				}

@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestIndexMatchesManifestAfterCommitsAndImports(t *testing.T) {
@@ -19,11 +20,11 @@ func TestIndexMatchesManifestAfterCommitsAndImports(t *testing.T) {
 		for range 30 {
 			for range 1 + random.IntN(4) {
 				applyRandomEpoch(source, random)
-				requireNoError(t, verifyIndex(t, source.Ledger))
+				require.NoError(t, verifyIndex(t, source.Ledger))
 			}
 			follower.SetMaxIncrementalEntryCount([]int{0, 1000, 1000}[random.IntN(3)])
-			requireNoError(t, importFrom(t.Context(), follower.Ledger, source.Ledger, fetchFrom(source.Ledger)))
-			requireNoError(t, verifyIndex(t, follower.Ledger))
+			require.NoError(t, importFrom(t.Context(), follower.Ledger, source.Ledger, fetchFrom(source.Ledger)))
+			require.NoError(t, verifyIndex(t, follower.Ledger))
 			if actual, expected := follower.CountKeys(t, ledger.AliasPrefix), source.CountKeys(t, ledger.AliasPrefix); actual != expected || follower.Current().Header != source.Current().Header {
 				t.Fatalf("seed=%d: aliasCount=%d header=%+v, expected %d and %+v", seed, actual, follower.Current().Header, expected, source.Current().Header)
 			}
@@ -38,7 +39,7 @@ func TestScanAddedVisitsExactlyTheNewLiveObjects(t *testing.T) {
 		applyRandomEpoch(l, random)
 		afterEpoch := random.Uint64N(l.Current().Header.Epoch)
 		visited := map[content.ID]bool{}
-		requireNoError(t, l.ScanAdded(afterEpoch, func(content.ID) bool { return true }, func(record ledger.ObjectRecord) bool { visited[record.Object.ID] = true; return true }))
+		require.NoError(t, l.ScanAdded(afterEpoch, func(content.ID) bool { return true }, func(record ledger.ObjectRecord) bool { visited[record.Object.ID] = true; return true }))
 		for size := range 12 {
 			id := content.DescribeBytes(make([]byte, size)).ID
 			record, _, err := l.LookupID(id)
@@ -61,7 +62,7 @@ func TestSampleObjectFollowsWeightsAndEpochs(t *testing.T) {
 		count := 0.0
 		for range 2000 {
 			record, ok, err := l.SampleObject(random, shards, ledger.SampleFilter{AfterEpoch: afterEpoch, ThroughEpoch: throughEpoch, ByByte: byByte})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if ok && record.Path == path {
 				count++
 			}

@@ -23,6 +23,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // claimVote makes the second server of operator its voter.
@@ -41,7 +42,7 @@ func TestReopenKeepsStateAndRefusesAnotherArchive(t *testing.T) {
 	if _, err := ledger.Open(directory, archive.Genesis, ledger.Options{}); err == nil || errors.Is(err, ledger.ErrCorrupt) {
 		t.Errorf("second Open: err=%v, expected a lock error that is not ErrCorrupt", err)
 	}
-	requireNoError(t, l.Close())
+	require.NoError(t, l.Close())
 	if _, _, err := l.LookupID(signing.Hash{}); !errors.Is(err, ledger.ErrClosed) {
 		t.Errorf("LookupID after Close: err=%v, expected ErrClosed", err)
 	}
@@ -52,7 +53,7 @@ func TestReopenKeepsStateAndRefusesAnotherArchive(t *testing.T) {
 	if actual := l.Current(); actual.Header != expected.Header || actual.Checkpoint().HashVoters() != expected.Checkpoint().HashVoters() {
 		t.Errorf("reopened header=%+v, expected %+v", actual.Header, expected.Header)
 	}
-	requireNoError(t, errors.Join(verifyIndex(t, l.Ledger), l.Close(), ledger.Discard(directory)))
+	require.NoError(t, errors.Join(verifyIndex(t, l.Ledger), l.Close(), ledger.Discard(directory)))
 	if epoch := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{}).Current().Header.Epoch; epoch != 0 {
 		t.Errorf("epoch=%d after Discard, expected 0", epoch)
 	}
@@ -68,7 +69,7 @@ func TestOpenNeverCreatesTheParentDirectory(t *testing.T) {
 func TestCommitRefusesAnythingButTheCertifiedNextEpoch(t *testing.T) {
 	source, l := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
 	first, set := source.Certify(changesettest.Sign(archive, changesettest.Add("a", nil)))
-	requireNoError(t, source.Commit(first, set))
+	require.NoError(t, source.Commit(first, set))
 	second, _ := source.Certify()
 	withoutQuorum := first
 	withoutQuorum.Commits.Signatures = first.Commits.Signatures[1:]
@@ -81,7 +82,7 @@ func TestCommitRefusesAnythingButTheCertifiedNextEpoch(t *testing.T) {
 			t.Errorf("err=%v at epoch=%d, expected %v at epoch 0", err, l.Current().Header.Epoch, expected)
 		}
 	}
-	requireNoError(t, errors.Join(l.Commit(first, set), l.Commit(first, set), l.WaitForEpoch(t.Context(), 1)))
+	require.NoError(t, errors.Join(l.Commit(first, set), l.Commit(first, set), l.WaitForEpoch(t.Context(), 1)))
 	<-changed
 	if stored, err := l.ChangeSet(1); err != nil || stored.Hash() != set.Hash() {
 		t.Errorf("ChangeSet(1) has hash=%s err=%v, expected %s", stored.Hash(), err, set.Hash())
@@ -93,7 +94,7 @@ func TestProposalThatOmitsASavedFileIsRefused(t *testing.T) {
 	l.Publish(map[string][]byte{"saved": {1}, "other": {2}})
 	omitting := forgetful.Publish(map[string][]byte{"other": {2}}).Header
 	proposal, err := l.BuildProposal(nil, time.Now())
-	requireNoError(t, errors.Join(err, l.CheckProposal(proposal.Header, proposal.Set)))
+	require.NoError(t, errors.Join(err, l.CheckProposal(proposal.Header, proposal.Set)))
 	if err := l.CheckProposal(proposal.Header, changeset.Set{changesettest.Sign(archive, changesettest.Add("b", nil))}); !errors.Is(err, changeset.ErrHeaderMismatch) {
 		t.Errorf("cached header with another set: err=%v, expected ErrHeaderMismatch", err)
 	}
@@ -126,7 +127,7 @@ func countPages(t *testing.T, state *ledger.State) (pageCount int) {
 	t.Helper()
 	for _, tree := range []manifest.Tree{state.Tree, manifest.Tree(state.Table)} {
 		hashes, err := tree.FindPagesNotIn(manifest.Tree{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		pageCount += len(hashes)
 	}
 	return pageCount
@@ -154,10 +155,10 @@ func TestUnreferencedPagesAreDeletedAfterRetention(t *testing.T) {
 		t.Fatalf("interrupted import: err=%v, expected context.Canceled", err)
 	}
 	source.Retire("test", "b/00499")
-	requireNoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, fetchFrom(source.Ledger)))
+	require.NoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, fetchFrom(source.Ledger)))
 	now = now.Add(ledger.PageRetention - time.Second)
 	l.Advance()
-	requireNoError(t, old.Scan("", manifest.Key{}, func(manifest.Entry) bool { return true }))
+	require.NoError(t, old.Scan("", manifest.Key{}, func(manifest.Entry) bool { return true }))
 	now = now.Add(time.Minute)
 	l.Advance()
 	if _, _, err := old.Latest("a/00100"); !errors.Is(err, manifest.ErrMissingPage) {
@@ -166,7 +167,7 @@ func TestUnreferencedPagesAreDeletedAfterRetention(t *testing.T) {
 	if actual, expected := l.CountKeys(t, ledger.PagePrefix), countPages(t, l.Current()); actual != expected || l.CountKeys(t, ledger.GarbagePrefix) != 0 {
 		t.Errorf("pageCount=%d garbageListCount=%d, expected %d and 0", actual, l.CountKeys(t, ledger.GarbagePrefix), expected)
 	}
-	requireNoError(t, verifyIndex(t, l.Ledger))
+	require.NoError(t, verifyIndex(t, l.Ledger))
 }
 
 func TestInterruptedImportFetchesNoPageTwice(t *testing.T) {
@@ -189,7 +190,7 @@ func TestInterruptedImportFetchesNoPageTwice(t *testing.T) {
 	if actual, expected := int(pageCount.Load()), countPages(t, source.Current()); actual != expected || attemptCount < 4 || l.Current().Header.Epoch != 1 {
 		t.Errorf("fetched %d pages in %d attempts to epoch=%d, expected %d in at least 4 to epoch 1", actual, attemptCount, l.Current().Header.Epoch, expected)
 	}
-	requireNoError(t, verifyIndex(t, l.Ledger))
+	require.NoError(t, verifyIndex(t, l.Ledger))
 }
 
 // Each fetch takes longer than the interval between checkpoints.
@@ -201,21 +202,21 @@ func TestImportResumesFromItsCheckpointAfterAPowerLoss(t *testing.T) {
 	l := ledgertest.OpenDirectory(t, archive, "/ledger", ledger.Options{FileSystem: memory, Now: func() time.Time { return time.Unix(180*fetchCount.Load(), 0) }})
 	l.SetMaxIncrementalEntryCount(0)
 	var crashed *vfs.MemFS
-	requireNoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error) {
+	require.NoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error) {
 		if fetchCount.Add(1) == 3 {
 			crashed = memory.CrashClone(vfs.CrashCloneCfg{})
 		}
 		return fetchFrom(source.Ledger)(ctx, hashes)
 	}))
 	restarted := ledgertest.OpenDirectory(t, archive, "/ledger", ledger.Options{FileSystem: crashed})
-	requireNoError(t, importFrom(t.Context(), restarted.Ledger, source.Ledger, func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error) {
+	require.NoError(t, importFrom(t.Context(), restarted.Ledger, source.Ledger, func(ctx context.Context, hashes []signing.Hash) ([]*manifest.Page, error) {
 		pageCount.Add(int64(len(hashes)))
 		return fetchFrom(source.Ledger)(ctx, hashes)
 	}))
 	if actual, total := int(pageCount.Load()), countPages(t, source.Current()); actual >= total {
 		t.Errorf("fetched %d of %d pages after the power loss, expected fewer", actual, total)
 	}
-	requireNoError(t, errors.Join(verifyIndex(t, l.Ledger), verifyIndex(t, restarted.Ledger)))
+	require.NoError(t, errors.Join(verifyIndex(t, l.Ledger), verifyIndex(t, restarted.Ledger)))
 }
 
 func TestImportStoresOnlyVerifiedData(t *testing.T) {
@@ -225,7 +226,7 @@ func TestImportStoresOnlyVerifiedData(t *testing.T) {
 	third := source.Advance()
 	claimVote(source, 1)
 	chain, err := source.Chain(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	members, fetch, fetchHashes := source.Current().Members, fetchFrom(source.Ledger), source.Current().History.ListHeaderHashes
 	wrongHashes := func(_ context.Context, _, count uint64) ([]signing.Hash, error) {
 		return make([]signing.Hash, count), nil
@@ -246,15 +247,15 @@ func TestImportStoresOnlyVerifiedData(t *testing.T) {
 	// Advance verifies neither an out-of-order transition nor one that repeats Latest.
 	chain.Transitions = append(chain.Transitions, certificate.Transition{Certificate: certificate.Certificate{Header: first.Header}})
 	chain.Transitions[1].Certificate.Commits = certificate.Quorum{}
-	requireNoError(t, l.Import(t.Context(), chain, members, fetch, fetchHashes))
-	requireNoError(t, l.Current().Certificate.Verify(archive.ID, third.Checkpoint().VoterKeys))
+	require.NoError(t, l.Import(t.Context(), chain, members, fetch, fetchHashes))
+	require.NoError(t, l.Current().Certificate.Verify(archive.ID, third.Checkpoint().VoterKeys))
 	if _, err := l.Certificate(1); !errors.Is(err, ledger.ErrNotStored) {
 		t.Errorf("Certificate(1): err=%v, expected ErrNotStored", err)
 	}
 	served, err := l.Chain(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = certificate.GenesisCheckpoint(archive.Genesis).Advance(archive.ID, served)
-	requireNoError(t, errors.Join(err, l.AddCertificate(first.Certificate), l.AddCertificate(third.Certificate)))
+	require.NoError(t, errors.Join(err, l.AddCertificate(first.Certificate), l.AddCertificate(third.Certificate)))
 	forged := third.Header
 	forged.VoterSetHash = first.Checkpoint().HashVoters()
 	if err := l.AddCertificate(certificatetest.Certify(archive, first.Checkpoint().VoterKeys, forged)); !errors.Is(err, certificate.ErrInvalid) {

@@ -10,22 +10,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // openRawDatabase returns an empty database, whose keys a test sets without a write sequence.
 func openRawDatabase(t *testing.T) *database {
 	db, err := openDatabase("/ledger", Options{FileSystem: vfs.NewMem()}.withDefaults())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = db.close() }) // A failed database reports its failure again.
 	return db
 }
 
 func setRawKey(t *testing.T, db *database, prefix string, suffix, value []byte) {
-	if err := db.pebble.Set(append([]byte(prefix), suffix...), value, pebble.NoSync); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, db.pebble.Set(append([]byte(prefix), suffix...), value, pebble.NoSync))
 }
 
 func FuzzShardTableLoadsOneShardOrReportsCorruption(f *testing.F) {

@@ -162,10 +162,3 @@ func verifyIndex(t *testing.T, l *ledger.Ledger) error {
 	}
 	return nil
 }
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}

@@ -23,6 +23,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestFailedOpeningOfABlobFileIsNotCorruption(t *testing.T) {
@@ -38,7 +39,7 @@ func TestFailedOpeningOfABlobFileIsNotCorruption(t *testing.T) {
 		l := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: fileSystem})
 		// Only a page of 512 bytes or more is in a blob file.
 		root := l.Publish(map[string][]byte{strings.Repeat("a", 600): nil}).Header.ManifestRoot
-		requireNoError(t, l.Flush())
+		require.NoError(t, l.Flush())
 		isFailing.Store(true)
 		if page, err := l.EncodedPage(root); !errors.Is(err, expected) || errors.Is(err, ledger.ErrCorrupt) {
 			t.Errorf("errno=%v: EncodedPage = %d bytes, %v, expected %v", errno, len(page), err, expected)
@@ -65,12 +66,12 @@ func (quietLogger) Infof(string, ...any) {}
 func swapHeadVersion(t *testing.T, path string, version int) (previous int) {
 	t.Helper()
 	db, err := pebble.Open(path, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	value, closer, err := db.Get([]byte("it"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	head, err := signing.Decode[storedHead](value)
 	previous, head.Version = head.Version, version
-	requireNoError(t, errors.Join(err, closer.Close(), db.Set([]byte("it"), signing.Encode(head), pebble.Sync), db.Close()))
+	require.NoError(t, errors.Join(err, closer.Close(), db.Set([]byte("it"), signing.Encode(head), pebble.Sync), db.Close()))
 	return previous
 }
 
@@ -85,9 +86,9 @@ func TestHeadHasTheFormatAsItsVersionAndALaterOneIsRefused(t *testing.T) {
 			change := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, LastValidEpoch: 100, Format: testCase.format}}
 			l.Advance(changeset.Change{Membership: new(change.Endorse(founded.ID, founded.AdminKey))})
 		}
-		requireNoError(t, l.Close())
+		require.NoError(t, l.Close())
 		afterCommit := swapHeadVersion(t, path, 1)
-		requireNoError(t, ledgertest.OpenDirectory(t, founded, path, ledger.Options{}).Close())
+		require.NoError(t, ledgertest.OpenDirectory(t, founded, path, ledger.Options{}).Close())
 		if swapHeadVersion(t, path, membership.LatestFormat+1); afterCommit != expected {
 			t.Errorf("version=%d after a commit, expected %d", afterCommit, expected)
 		}
@@ -122,9 +123,9 @@ func TestEveryPrefixOfABackupHoldsAWholeEpoch(t *testing.T) {
 		}
 		var err error
 		data, err = os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for size := len(data) - 1; index > 0 && size >= previousSize; size -= len(data) / 10 {
-			requireNoError(t, os.WriteFile(path+".copy", data[:size], 0o600))
+			require.NoError(t, os.WriteFile(path+".copy", data[:size], 0o600))
 			if actual, err := importEpoch(path + ".copy"); err != nil || actual != epoch-1 {
 				t.Errorf("size=%d of %d: epoch=%d err=%v, expected %d", size, len(data), actual, err, epoch-1)
 			}
@@ -141,7 +142,7 @@ func TestFailedOpeningLeavesNoCompaction(t *testing.T) {
 			l := ledgertest.OpenDirectory(t, archive, directory, ledger.Options{FileSystem: memory})
 			l.Advance()
 			memory = memory.CrashClone(vfs.CrashCloneCfg{})
-			requireNoError(t, l.Close())
+			require.NoError(t, l.Close())
 			for listIndex := int64(1); ; listIndex++ {
 				clone := memory.CrashClone(vfs.CrashCloneCfg{})
 				if !openWithFailedListing(t, clone, listIndex) {
@@ -151,7 +152,7 @@ func TestFailedOpeningLeavesNoCompaction(t *testing.T) {
 				if actual := reopened.Current().Header.Epoch; actual != epoch+1 {
 					t.Fatalf("listIndex=%d: epoch=%d, expected %d", listIndex, actual, epoch+1)
 				}
-				requireNoError(t, reopened.Close())
+				require.NoError(t, reopened.Close())
 			}
 		}
 	})
@@ -173,8 +174,8 @@ func openWithFailedListing(t *testing.T, fileSystem vfs.FS, listIndex int64) boo
 	})
 	opened, err := ledger.Open(directory, archive.Genesis, ledger.Options{FileSystem: errorfs.Wrap(fileSystem, injector)})
 	if listIndex > 1 && listCount.Load() < listIndex {
-		requireNoError(t, err)
-		requireNoError(t, opened.Close())
+		require.NoError(t, err)
+		require.NoError(t, opened.Close())
 		return false
 	}
 	synctest.Wait()

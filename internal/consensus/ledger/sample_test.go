@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // openLargeShards returns a ledger of two shards with about fileCount files each.
@@ -29,7 +30,7 @@ func openLargeShards(t testing.TB, fileCount int) *ledgertest.Ledger {
 func checkSampleDistribution(t *testing.T, l *ledgertest.Ledger, filter ledger.SampleFilter) {
 	t.Helper()
 	weights, total := map[content.ID]float64{}, 0.0
-	requireNoError(t, l.ScanShard(1, func(record ledger.ObjectRecord) bool {
+	require.NoError(t, l.ScanShard(1, func(record ledger.ObjectRecord) bool {
 		isBelowEnd := filter.EndPrefix == 0 || binary.BigEndian.Uint64(record.Object.ID[:]) < filter.EndPrefix
 		if record.IsLive() && record.AddedEpoch > filter.AfterEpoch && record.AddedEpoch <= filter.ThroughEpoch && isBelowEnd {
 			weights[record.Object.ID] = 1
@@ -86,7 +87,7 @@ func TestSamplesOfALargeShardFollowTheWeightsAcrossAnImport(t *testing.T) {
 			source, l := openLargeShards(t, 200), openLargeShards(t, 0)
 			l.SetMaxIncrementalEntryCount(maxIncrementalEntryCount)
 			for epoch := uint64(1); epoch <= 2; epoch++ {
-				requireNoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, fetchFrom(source.Ledger)))
+				require.NoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, fetchFrom(source.Ledger)))
 				checkSampleDistribution(t, l, ledger.SampleFilter{AfterEpoch: epoch - 1, ThroughEpoch: epoch})
 				source.Publish(makeFiles(fmt.Sprint("new", epoch), 200))
 			}
@@ -99,7 +100,7 @@ func TestSampleReadsFewRecordsOfALargeShard(t *testing.T) {
 	l, random := openLargeShards(t, 2500), rand.New(rand.NewPCG(1, 0))
 	allocationCount := testing.AllocsPerRun(100, func() {
 		_, _, err := l.SampleObject(random, []uint32{1}, ledger.SampleFilter{ThroughEpoch: 1, ByByte: true})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 	if allocationCount > 250 {
 		t.Errorf("allocationCount=%.0f for a sample among 2,500 files, expected at most 250", allocationCount)

@@ -24,6 +24,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // listPuts returns count operations in order of path, with contents that depend on version.
@@ -59,17 +60,17 @@ func TestCommitOfAStageEqualsOnePublication(t *testing.T) {
 	if actual := staged.Current().Header; actual.ManifestRoot != before.ManifestRoot || actual.FileCount != 4 || actual.StagedCount != uint64(len(operations)) {
 		t.Fatalf("header=%+v while staged, expected the manifest of %+v", actual, before)
 	}
-	requireNoError(t, importFrom(t.Context(), importer.Ledger, staged.Ledger, fetchFrom(staged.Ledger)))
+	require.NoError(t, importFrom(t.Context(), importer.Ledger, staged.Ledger, fetchFrom(staged.Ledger)))
 	now := time.Now()
 	expected, err := staged.BuildProposal([]changeset.Change{staged.Sign(operations...)}, now)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, err := staged.BuildProposal([]changeset.Change{staged.SignStageChange(commit)}, now)
 	if err != nil || len(expected.Rejections) > 0 || actual.Header.ManifestRoot != expected.Header.ManifestRoot || actual.Header.StagedCount != 0 {
 		t.Fatalf("header=%+v err=%v rejections=%v, expected the manifest of %+v", actual.Header, err, actual.Rejections, expected.Header)
 	}
 	staged.Advance(staged.SignStageChange(commit))
-	requireNoError(t, importFrom(t.Context(), importer.Ledger, staged.Ledger, fetchFrom(staged.Ledger)))
-	requireNoError(t, errors.Join(verifyIndex(t, follower.Ledger), verifyIndex(t, importer.Ledger)))
+	require.NoError(t, importFrom(t.Context(), importer.Ledger, staged.Ledger, fetchFrom(staged.Ledger)))
+	require.NoError(t, errors.Join(verifyIndex(t, follower.Ledger), verifyIndex(t, importer.Ledger)))
 }
 
 func TestInvalidCommitIsRejected(t *testing.T) {
@@ -198,7 +199,7 @@ func TestCommitRespectsPrefixesThatWereSetAfterItsBatches(t *testing.T) {
 	changePublisher(l, membership.Change{Kind: membership.UpdatePublisher, PathPrefixes: []string{"b", "d"}})
 	for path, commit := range commits {
 		if err := l.CheckChange(l.SignStageChange(commit)); path == "b/c" || path == "d" {
-			requireNoError(t, err)
+			require.NoError(t, err)
 		} else {
 			requireRejection(t, err, changeset.CodeUnauthorized)
 		}
@@ -221,7 +222,7 @@ func TestInvalidBatchIsRejected(t *testing.T) {
 		l.Stage(fmt.Sprint(index), operation)
 	}
 	requireRejection(t, l.CheckChange(l.SignStageChange(newBatch("name"), operation)), changeset.CodeInvalid)
-	requireNoError(t, l.CheckChange(l.SignStageChange(newBatch("0"), changesettest.Add("b", nil))))
+	require.NoError(t, l.CheckChange(l.SignStageChange(newBatch("0"), changesettest.Add("b", nil))))
 	operation.Object.Size++
 	requireRejection(t, l.CheckChange(l.Sign(operation)), changeset.CodeDescription)
 }
@@ -231,7 +232,7 @@ func TestEndOfAStageIsTheOnlyChangeOfItsSet(t *testing.T) {
 	pending := []changeset.Change{l.SignStageChange(l.Stage("name", changesettest.Add("a", nil))), l.Sign(changesettest.Add("b", nil))}
 	for range pending {
 		proposal, err := l.BuildProposal(pending, time.Now())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireRejection(t, proposal.Rejections[pending[1].Hash()], changeset.CodeDeferred)
 		slices.Reverse(pending)
 	}
@@ -246,8 +247,8 @@ func advanceAt(t *testing.T, l *ledgertest.Ledger, now time.Time) {
 	t.Helper()
 	proposal, err := l.BuildProposal(nil, now)
 	vote := certificate.Vote{Type: certificate.Commit, Epoch: proposal.Header.Epoch, HeaderHash: proposal.Header.Hash()}
-	requireNoError(t, err)
-	requireNoError(t, l.Commit(certificate.Certificate{Header: proposal.Header, Commits: certificatetest.SignQuorum(archive, l.Current().Checkpoint().VoterKeys, vote)}, nil))
+	require.NoError(t, err)
+	require.NoError(t, l.Commit(certificate.Certificate{Header: proposal.Header, Commits: certificatetest.SignQuorum(archive, l.Current().Checkpoint().VoterKeys, vote)}, nil))
 }
 
 func TestStageEndsAfterItsLifetimeOrARevocation(t *testing.T) {
@@ -272,7 +273,7 @@ func TestStageEndsAfterItsLifetimeOrARevocation(t *testing.T) {
 func verifyStagedViews(t *testing.T, l *ledgertest.Ledger, staged map[manifest.Key]changeset.Operation) {
 	t.Helper()
 	entries, added, expectedCount := listEntries(t, l), map[content.ID]bool{}, int64(0)
-	requireNoError(t, l.ScanAdded(0, func(content.ID) bool { return true }, func(record ledger.ObjectRecord) bool { added[record.Object.ID] = true; return true }))
+	require.NoError(t, l.ScanAdded(0, func(content.ID) bool { return true }, func(record ledger.ObjectRecord) bool { added[record.Object.ID] = true; return true }))
 	for size := range 16 {
 		object := content.DescribeBytes(make([]byte, size))
 		isStaged := slices.ContainsFunc(slices.Collect(maps.Values(staged)), func(operation changeset.Operation) bool { return operation.Object == object })
@@ -280,7 +281,7 @@ func verifyStagedViews(t *testing.T, l *ledgertest.Ledger, staged map[manifest.K
 		isReadable := slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.Object == object && !entry.IsRetired() })
 		stored, isKnown, storedErr := l.LookupID(object.ID)
 		read, isFound, readErr := l.LookupHash(object.SHA256, true)
-		requireNoError(t, errors.Join(storedErr, readErr))
+		require.NoError(t, errors.Join(storedErr, readErr))
 		isStored := isStaged || isReadable
 		if (isKnown && stored.IsLive()) != isStored || added[object.ID] != isStored || stored.IsStaged() != (isStaged && !isReadable) ||
 			isFound != isPublished || (isFound && read.IsLive()) != isReadable {
@@ -330,7 +331,7 @@ func TestHoldersSeeStagedObjectsAndReadersDoNot(t *testing.T) {
 		}
 		verifyStagedViews(t, source, staged)
 		if follower := []*ledgertest.Ledger{importer, rebuilder, nil, nil}[random.IntN(4)]; follower != nil {
-			requireNoError(t, importFrom(t.Context(), follower.Ledger, source.Ledger, fetchFrom(source.Ledger)))
+			require.NoError(t, importFrom(t.Context(), follower.Ledger, source.Ledger, fetchFrom(source.Ledger)))
 			verifyStagedViews(t, follower, staged)
 		}
 	}
@@ -352,9 +353,9 @@ func TestStageSurvivesABackupAndItsPagesAreCollectedAfterTheCommit(t *testing.T)
 	source, l := ledgertest.Open(t, archive), ledgertest.OpenDirectory(t, archive, "/ledger", ledger.Options{FileSystem: vfs.NewMem(), Now: func() time.Time { return now }})
 	commit := source.Stage("name", listPuts(source, "", 500)...)
 	waitForBackup(t, source, path)
-	requireNoError(t, l.ImportBackup(t.Context(), path))
+	require.NoError(t, l.ImportBackup(t.Context(), path))
 	_, err := l.BuildProposal([]changeset.Change{l.SignStageChange(commit)}, now.Add(-time.Hour)) // It is never certified.
-	requireNoError(t, err)
+	require.NoError(t, err)
 	l.Advance(l.SignStageChange(commit))
 	for range 2 {
 		now = now.Add(2 * ledger.PageRetention)
@@ -400,17 +401,17 @@ func BenchmarkCommitOfAStage(b *testing.B) {
 		b.Run(version, func(b *testing.B) {
 			commit := proposer.SignStageChange(proposer.Stage("name", listPuts(proposer, version, *benchmarkFileCount)...))
 			for _, target := range []*ledgertest.Ledger{voter, follower, importer} {
-				requireNoError(b, importFrom(b.Context(), target.Ledger, proposer.Ledger, fetchFrom(proposer.Ledger)))
+				require.NoError(b, importFrom(b.Context(), target.Ledger, proposer.Ledger, fetchFrom(proposer.Ledger)))
 			}
 			var next certificate.Certificate
 			var set changeset.Set
 			measureStep(b, "1-build", func() { next, set = proposer.Certify(commit) })
-			measureStep(b, "2-check", func() { requireNoError(b, voter.CheckProposal(next.Header, set)) })
-			measureStep(b, "3-commit", func() { requireNoError(b, voter.Commit(next, set)) })
-			measureStep(b, "follow", func() { requireNoError(b, follower.Commit(next, set)) })
-			requireNoError(b, proposer.Commit(next, set))
+			measureStep(b, "2-check", func() { require.NoError(b, voter.CheckProposal(next.Header, set)) })
+			measureStep(b, "3-commit", func() { require.NoError(b, voter.Commit(next, set)) })
+			measureStep(b, "follow", func() { require.NoError(b, follower.Commit(next, set)) })
+			require.NoError(b, proposer.Commit(next, set))
 			measureStep(b, "import", func() {
-				requireNoError(b, importFrom(b.Context(), importer.Ledger, proposer.Ledger, fetchFrom(proposer.Ledger)))
+				require.NoError(b, importFrom(b.Context(), importer.Ledger, proposer.Ledger, fetchFrom(proposer.Ledger)))
 			})
 		})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // A voter discards its lock once the ledger shows that epoch, so the ledger must not show an epoch that a power loss removes.
@@ -31,7 +32,7 @@ func TestReadOnlyLedgerShowsOnlyDurableEpochs(t *testing.T) {
 		if actual, expected := recovered.Current().Header.Epoch, opened.Current().Header.Epoch; actual != expected {
 			t.Errorf("epoch=%d after a power loss, expected epoch=%d, which the ledger showed", actual, expected)
 		}
-		requireNoError(t, opened.Close())
+		require.NoError(t, opened.Close())
 	}
 
 	l := ledgertest.OpenDirectory(t, archive, directory, options)
@@ -51,7 +52,7 @@ func TestReadOnlyLedgerShowsOnlyDurableEpochs(t *testing.T) {
 	}
 	isSyncFailing.Store(false)
 	opened, err := ledger.Open(directory, archive.Genesis, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !opened.IsDiskFull() {
 		t.Error("isDiskFull=false, expected a read-only ledger")
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var format1Archive = membershiptest.NewCustom(4, 4, archive.Genesis.Policy, func(founding *membership.Founding) { founding.Format = 1 })
@@ -27,7 +28,7 @@ func upgradeFormat(l *ledgertest.Ledger) {
 }
 
 func listEntries(t *testing.T, l *ledgertest.Ledger) (entries []manifest.Entry) {
-	requireNoError(t, l.Tree().Scan("", manifest.Key{}, func(entry manifest.Entry) bool {
+	require.NoError(t, l.Tree().Scan("", manifest.Key{}, func(entry manifest.Entry) bool {
 		entries = append(entries, entry)
 		return true
 	}))
@@ -50,7 +51,7 @@ func applyRandomVersionChanges(t *testing.T, l *ledgertest.Ledger, random *rand.
 		changes = append(changes, l.NewPurge(entry.Path, entry.AddedEpoch))
 	}
 	proposal, err := l.BuildProposal(changes, time.Now())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	l.Advance(proposal.Set...)
 }
 
@@ -69,9 +70,9 @@ func TestIndexOfOldVersionsIsTheSameAfterCommitsImportsAndRebuilds(t *testing.T)
 			applyRandomVersionChanges(t, source, random)
 			for _, l := range []*ledgertest.Ledger{follower, importer, rebuilder} {
 				if random.IntN(5) == 0 {
-					requireNoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, fetchFrom(source.Ledger)))
+					require.NoError(t, importFrom(t.Context(), l.Ledger, source.Ledger, fetchFrom(source.Ledger)))
 				}
-				requireNoError(t, verifyIndex(t, l.Ledger))
+				require.NoError(t, verifyIndex(t, l.Ledger))
 				verifyAliasCount(t, l)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var testArchive = membershiptest.New(1, 1)
@@ -49,9 +50,7 @@ func (b branch) tryStep(step string) error {
 
 func (b branch) applySteps(steps string) branch {
 	for step := range strings.FieldsSeq(steps) {
-		if err := b.tryStep(step); err != nil {
-			b.Fatal(err)
-		}
+		require.NoError(b, b.tryStep(step))
 	}
 	return b
 }
@@ -78,9 +77,7 @@ func (b branch) merge(lost branch, afterEpoch uint64, choices Choices) FilePlan 
 		default:
 			err = b.tryPublication(changeset.Publication{Operations: plan.Additions, MergedHashes: changeset.SortHashes(changeset.ListMergeMarks(plan.Additions))})
 		}
-		if err != nil {
-			b.Fatal(err)
-		}
+		require.NoError(b, err)
 	}
 	b.Fatal("the merge needs more than three steps")
 	return FilePlan{}
@@ -244,9 +241,7 @@ func TestMergeOfRandomHistoriesLosesNoVersion(t *testing.T) {
 func buildTree(t *testing.T, entries ...manifest.Entry) manifest.Tree {
 	pages := manifest.PageSet{}
 	delta, err := manifest.Tree{Source: pages}.Update(entries)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, page := range delta.NewPages {
 		pages.Add(page)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func newRecoveryFile(t testing.TB) RecoveryFile {
@@ -38,9 +39,7 @@ func TestEditedRecoveryFileIsRefused(t *testing.T) {
 		text[:len(text)/2]: false,
 	} {
 		path := filepath.Join(t.TempDir(), "recovery.json")
-		if err := os.WriteFile(path, []byte(edited), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, []byte(edited), 0o600))
 		actual, err := LoadRecoveryFile(path)
 		if (err == nil) != isValid || (isValid && (actual.CheckSignatures() != nil || actual.First.Certificate.Header != file.First.Certificate.Header)) {
 			t.Errorf("LoadRecoveryFile(%.200q) = %v, expected isValid=%t", edited, err, isValid)

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var archive = membershiptest.New(4, 4)
@@ -25,9 +26,7 @@ func buildFile() File {
 func loadText(t *testing.T, text string) (File, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "archive.json")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return Load(path)
 }
 
@@ -57,9 +56,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 
 func TestSaveKeyIsPrivateAndNeverReplaces(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "server.key")
-	if err := SaveKey(path, archive.AdminKey); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, SaveKey(path, archive.AdminKey))
 	if err := SaveKey(path, archive.PublisherKey); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("second SaveKey = %v, expected ErrExist", err)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func (c *cluster) getMembers() *membership.Membership { return c.servers[0].ledger.Current().Members }
@@ -251,9 +252,7 @@ func TestOperatorCannotDeferItsRemoval(t *testing.T) {
 			}
 			entry := newPoolEntry(change, 0, len(signing.Encode(change)), c.getKey(4), 4)
 			entry.classify(c.getMembers())
-			if err := p.add(entry, 0); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, p.add(entry, 0))
 		}
 		proposal, err := c.servers[0].ledger.BuildProposal(listOldestChanges(p.entries, changeset.MaxSetBytes), time.Now())
 		if err != nil || len(proposal.Set) != 1 || proposal.Set[0].Hash() != removal.Hash() || len(p.entries) != 1+maxSubjectEntryCount {
@@ -278,9 +277,7 @@ func TestEvidenceThatFindsThePoolFullIsCertifiedLater(t *testing.T) {
 					s.addLocalEntry(&poolEntry{change: change, hash: change.Hash(), byteCount: maxOperatorPoolBytes, operatorIndex: localOperatorIndex, isLocal: true})
 				}
 			})
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 		}
 		c.waitUntil("the dropped evidence is certified", time.Minute, func() bool { return c.getMembers().Servers[accused].State == membership.ServerExcluded })
 	})

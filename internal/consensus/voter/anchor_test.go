@@ -22,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // decisionDropper loses every certificate that its server sends while isDropping is set.
@@ -53,9 +54,7 @@ func TestProposerThatLostItsLedgerDeliversItsAnchoredCertificate(t *testing.T) {
 		}
 		c.servers[proposer] = c.newServer()
 		checkpoint := certificate.Checkpoint{Header: anchored.Header, VoterKeys: membership.GetVoterKeys(c.getMembers())}
-		if err := c.servers[proposer].anchor.SaveCheckpoint(checkpoint, anchored.Commits, map[signing.PublicKey]string{c.getKey(1 - proposer): ""}); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, c.servers[proposer].anchor.SaveCheckpoint(checkpoint, anchored.Commits, map[signing.PublicKey]string{c.getKey(1 - proposer): ""}))
 		c.start(proposer)
 		isDropping.Store(false)
 		c.saveFile(1-proposer, 5*time.Minute)
@@ -146,19 +145,13 @@ func TestVoterCommitsOnlyOnceItsAnchorIsWritable(t *testing.T) {
 		if err == nil {
 			config.Anchor, err = anchor.Open(path, file, slog.New(slog.DiscardHandler))
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 	}
 	runCluster(t, 1, 1, configure, func(c *cluster) {
 		c.saveFile(0, noTimeout)
-		if err := errors.Join(os.Rename(directory, directory+".moved"), os.WriteFile(directory, nil, 0o600)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, errors.Join(os.Rename(directory, directory+".moved"), os.WriteFile(directory, nil, 0o600)))
 		c.requireNoSave(0, 10*time.Second)
-		if err := errors.Join(os.Remove(directory), os.Rename(directory+".moved", directory)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, errors.Join(os.Remove(directory), os.Rename(directory+".moved", directory)))
 		c.saveFile(0, resumeTimeout)
 	})
 }
@@ -181,9 +174,7 @@ func TestReturningVotersLockUndoesARecoveredSave(t *testing.T) {
 			prepares := certificatetest.SignQuorum(c.archive, membership.VoterKeys{Voters: voters}, certificate.Vote{Type: certificate.Prepare, Epoch: header.Epoch, Round: round, HeaderHash: header.Hash()})
 			for _, serverIndex := range serverIndexes {
 				state := epoch.State{Epoch: header.Epoch, Entry: &entry, Lock: &epoch.Lock{Header: header, Prepares: prepares}, ChangeSet: signing.Encode(set)}
-				if err := c.servers[serverIndex].store.save(state); err != nil {
-					c.t.Fatal(err)
-				}
+				require.NoError(c.t, c.servers[serverIndex].store.save(state))
 			}
 			return header
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // cluster runs voters with real ledgers and catch-up on an in-memory network, inside a synctest
@@ -72,9 +73,7 @@ func startServers(c *cluster) *cluster {
 
 func (c *cluster) newServer() *server {
 	fileSystem := vfs.NewMem()
-	if err := fileSystem.MkdirAll("/data", 0o755); err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, fileSystem.MkdirAll("/data", 0o755))
 	return &server{ledger: ledgertest.Open(c.t, c.archive).Ledger, fileSystem: fileSystem, anchor: anchor.NewInMemory(trustfile.NewAnchor(c.archive.Genesis))}
 }
 
@@ -96,9 +95,7 @@ func (c *cluster) start(serverIndex int) {
 		network = c.wrapNetwork(network, key)
 	}
 	follower, err := catchup.New(catchup.Config{Self: key, Ledger: s.ledger, Network: network})
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, err)
 	s.follower, s.certifier = follower, certifier.New(certifier.Config{
 		Key: c.archive.ServerKeys[serverIndex], Ledger: s.ledger, Network: network, NotifyEpoch: follower.Notify, CheckHalted: follower.CheckHalted,
 		ReadClock: func() (earliest, latest time.Time) { return time.Now(), time.Now() },
@@ -112,9 +109,7 @@ func (c *cluster) start(serverIndex int) {
 		c.configure(serverIndex, &config)
 	}
 	s.Service, err = New(config)
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	for _, run := range []func(context.Context) error{s.Run, follower.Run, s.certifier.Run} {

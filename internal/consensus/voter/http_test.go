@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestChangesRouteReportsEachOutcome(t *testing.T) {
@@ -50,9 +51,7 @@ func TestOlderPublicationIsProposedFirstWheneverItArrives(t *testing.T) {
 	key, changeBytes := signing.GenerateKey(), 1000
 	for _, lastValidEpoch := range []uint64{1007, 1009, 1001} {
 		files := &changeset.FileChange{Publication: signing.Sign(key, signing.Hash{}, changeset.Publication{LastValidEpoch: lastValidEpoch})}
-		if err := p.add(newPoolEntry(changeset.Change{Files: files}, lastValidEpoch, changeBytes, key.Public(), 0), 1); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, p.add(newPoolEntry(changeset.Change{Files: files}, lastValidEpoch, changeBytes, key.Public(), 0), 1))
 	}
 	var actual []uint64
 	for _, change := range listOldestChanges(p.entries, 2*changeBytes) {

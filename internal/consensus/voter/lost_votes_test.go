@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // copyServer returns a backup of the data directory of a server, which it stops and starts.
@@ -23,9 +24,7 @@ func (c *cluster) copyServer(serverIndex int) *server {
 	if _, err := vfs.Clone(source.fileSystem, backup.fileSystem, "/data", "/data"); err != nil {
 		c.t.Fatal(err)
 	}
-	if err := backup.ledger.ImportLedger(c.t.Context(), source.ledger); err != nil {
-		c.t.Fatal(err)
-	}
+	require.NoError(c.t, backup.ledger.ImportLedger(c.t.Context(), source.ledger))
 	backup.anchor = anchor.NewInMemory(source.anchor.Get())
 	c.start(serverIndex)
 	return backup

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // newTestState returns states whose sizes go up and down, across several disk blocks.
@@ -29,18 +30,14 @@ func newTestState(epochNumber uint64) epoch.State {
 func newDataDirectory(t *testing.T) *vfs.MemFS {
 	fileSystem := vfs.NewCrashableMem()
 	store := stateStore{fileSystem: fileSystem}
-	if err := errors.Join(fileSystem.MkdirAll("/data", 0o755), store.syncDirectory("/")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(fileSystem.MkdirAll("/data", 0o755), store.syncDirectory("/")))
 	return fileSystem
 }
 
 func openTestStore(t *testing.T, fileSystem vfs.FS, key byte) (*stateStore, epoch.State) {
 	t.Helper()
 	store, state, err := openStateStore(fileSystem, "/data/voter", signing.Hash{1}, signing.PublicKey{key}, slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return store, state
 }
 

@@ -10,6 +10,7 @@ import (
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 type testMessage string
@@ -51,9 +52,7 @@ func findPointOutsideSubgroup() curve.G2Affine {
 
 func TestVerifyAcceptsOnlyTheSignersAndTheirMessage(t *testing.T) {
 	keys, shares := signShares(10, 9)
-	if err := Combine(archiveID, keys, message, shares).Verify(archiveID, keys, message); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, Combine(archiveID, keys, message, shares).Verify(archiveID, keys, message))
 	for name, alter := range map[string]func(*Signature, []PublicKey){
 		"added signer":       func(s *Signature, _ []PublicKey) { s.AddSigner(9) },
 		"unknown signer":     func(s *Signature, _ []PublicKey) { s.AddSigner(10) },

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func newPageSource(pages PageSet) PageSource {
@@ -47,9 +48,7 @@ func TestPagesCoverExactlyWhatTheInventoryCovers(t *testing.T) {
 		}
 		exact.Retained = EncodeIDRanges(ranges)
 		attested, pages := Paginate(exact, gapShardBits)
-		if err := attested.validate(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, attested.validate())
 		source := newPageSource(pages)
 		for range 2000 {
 			id, epoch := makeID(random.Uint64()>>(shift*random.IntN(2))), 1+random.Uint64N(gapEpochCount+1)

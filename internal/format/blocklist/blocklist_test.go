@@ -5,14 +5,13 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestListMatchesWholeSegmentsAndIDs(t *testing.T) {
 	blockedID := content.ID{0xab}
 	list, err := Parse([]string{"a/b/", "/c.txt", "blake3:" + strings.ToUpper(blockedID.String())})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for path, expected := range map[string]bool{"a/b/x/y": true, "c.txt": true, "a/bc": false, "a": false, "d/c.txt": false, "": false} {
 		if actual := list.Contains(content.ID{}, path); actual != expected || !list.Contains(blockedID, path) {
 			t.Errorf("Contains(%q) = %v, expected %v, and true with the blocked ID", path, actual, expected)

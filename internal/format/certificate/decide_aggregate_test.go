@@ -14,15 +14,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // subtractKeys returns the key whose sum with subtracted is sum.
 func subtractKeys(t *testing.T, sum aggregate.PublicKey, subtracted []aggregate.PublicKey) aggregate.PublicKey {
 	decodeKey := func(key aggregate.PublicKey) *curve.G1Affine {
 		var point curve.G1Affine
-		if err := point.Unmarshal(key); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, point.Unmarshal(key))
 		return &point
 	}
 	difference := decodeKey(sum)

@@ -11,15 +11,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestRecoveryNeedsTheAdminsAndAFullQuorumOfOperators(t *testing.T) {
 	founded := membershiptest.New(4, 8)
 	base := ledgertest.Open(t, founded).Advance()
 	unsigned, _, err := base.History.DraftRecovery(certificate.Record{Generation: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	admin, operators := founded.AdminKey, founded.OperatorKeys
 	voter := func(index int) signing.PrivateKey { return founded.FindServerKey(base.Voters[index]) }
 	for name, testCase := range map[string]struct {
@@ -75,9 +74,7 @@ func TestLaterEpochOfTheOwnVotersWithAnotherAncestorHalts(t *testing.T) {
 	moveVote(fork, 1)
 	fork.Advance()
 	chain, err := fork.Chain(own.Current().Header.Epoch)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if actual, err := certificate.Decide(founded.ID, certificate.Position{Checkpoint: own.Current().Checkpoint()}, chain); actual.Action != certificate.Halt {
 		t.Errorf("Decide = %q, %v, expected halt", actual.Action, err)
 	}
@@ -93,9 +90,7 @@ func FuzzDecide(f *testing.F) {
 	recovered.Recover(certificate.Record{Generation: 1})
 	recovered.Advance()
 	signed, err := recovered.Chain(0)
-	if err != nil {
-		f.Fatal(err)
-	}
+	require.NoError(f, err)
 	f.Add(signing.Encode(signed))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		chain, err := signing.Decode[certificate.Chain](data)

@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var (
@@ -21,9 +22,7 @@ func newTestExchange(t testing.TB) (Challenge, Response) {
 	data := bytes.Repeat([]byte("0123456789"), 210)
 	tree, id := content.ComputeTree(data)
 	proof, err := content.ProveChunk(bytes.NewReader(data), bytes.NewReader(tree), id, int64(len(data)), 2)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	question := New(testKey.Public(), signing.Incarnation{3}, 4, []Sample{{ID: id, Index: 2}, {ID: content.ID{5}}})
 	question.Nonce = [16]byte{6}
 	return question, Response{ChallengeHash: question.Hash(), Incarnation: question.Incarnation, Epoch: 7, UnixMilli: 8, Answers: []Answer{
@@ -35,9 +34,7 @@ func TestEncodingIsStable(t *testing.T) {
 	question, response := newTestExchange(t)
 	signed, err := SignResponse(testKey, testArchive, response)
 	err = errors.Join(err, response.CheckBinding(question))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	golden.Check(t, "testdata/challenge.cbor", signing.Encode(question))
 	golden.Check(t, "testdata/response.cbor", signing.Encode(signed))
 }

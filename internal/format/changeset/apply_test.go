@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // archive has 7 operators of 2 servers each, so an add needs 4 receipts.
@@ -41,9 +42,7 @@ func advance(t testing.TB, state *changesettest.MemoryState, changes ...changese
 	}
 	_, verifyErr := state.Verify(result.Header, result.Set)
 	_, applyErr := state.ApplyCertified(result.Header, result.Set)
-	if err := errors.Join(verifyErr, applyErr); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(verifyErr, applyErr))
 	state.Advance(result)
 	return result
 }
@@ -190,9 +189,7 @@ func TestAddNeedsValidReceiptsFromDistinctOperators(t *testing.T) {
 func TestOperatorsOfOnePrefixCannotSaveAFileAmongThemselves(t *testing.T) {
 	state, operations := newState(t), []changeset.Operation{add("a")}
 	members, err := signing.Decode[*membership.Membership](signing.Encode(state.Members))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for index := range 4 { // 4 prefixes remain, of which an add needs 3.
 		members.Operators[index].Prefix = members.Operators[0].Prefix
 	}
@@ -218,9 +215,7 @@ func TestOperatorsOfOnePrefixCannotSaveAFileAmongThemselves(t *testing.T) {
 // makeHeader returns a header for set that is right in everything but the roots.
 func makeHeader(t testing.TB, state *changesettest.MemoryState, set changeset.Set) certificate.Header {
 	result, _, err := state.Build(set, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	result.Header.ChangeSetHash = set.Hash()
 	return result.Header
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // directoryFixture starts in epoch 1, with the files "directory/a", "directory/b" and "file".
@@ -51,9 +52,7 @@ func TestPreconditionIsJudgedAgainstTheParentEpoch(t *testing.T) {
 	f := newDirectoryFixture(t, membershiptest.New(4, 4))
 	advance(t, f.MemoryState, f.signChange(nil, add("directory/c"), changesettest.Delete(f.Tree, "file")))
 	deleted, _, err := f.Tree.Latest("file")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	advance(t, f.MemoryState, f.signChange(nil, changesettest.RetireVersion(deleted, "test")))
 	root, directory := manifest.NewDirectoryRange(""), manifest.NewDirectoryRange("directory")
 	unchanged, file := manifest.NewPathRange("directory/a", "directory/b"), manifest.NewPathRange("file", "file")

@@ -8,6 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestConditionalReceiptCountsOnlyForItsPathAndPrior(t *testing.T) {
@@ -27,9 +28,7 @@ func TestConditionalReceiptCountsOnlyForItsPathAndPrior(t *testing.T) {
 			LastValidEpoch: changesettest.NeverExpires, ObjectsHash: changeset.HashObjects([]content.Object{operation.Object}), Condition: test.condition,
 		}
 		attached, err := changeset.AttachReceipt(signing.Sign(tested.ServerKeys[0], tested.ID, receipt), []uint32{0})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		attached.IsConditional = attached.IsConditional && !test.isStripped
 		change := changesettest.Sign(tested, operation)
 		change.Files.Receipts = []changeset.AttachedReceipt{attached}

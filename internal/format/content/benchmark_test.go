@@ -10,6 +10,7 @@ import (
 	"lukechampine.com/blake3/bao"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // BenchmarkVerify checks a whole object with its proof, beside the library's Bao decoder.
@@ -21,9 +22,7 @@ func BenchmarkVerify(b *testing.B) {
 		b.Run(fmt.Sprintf("span/size=%d", size), func(b *testing.B) {
 			b.SetBytes(size)
 			for b.Loop() {
-				if err := f.verifySpan(span, proof, data); err != nil {
-					b.Fatal(err)
-				}
+				require.NoError(b, f.verifySpan(span, proof, data))
 			}
 		})
 		b.Run(fmt.Sprintf("bao/size=%d", size), func(b *testing.B) {

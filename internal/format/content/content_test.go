@@ -18,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const (
@@ -51,9 +52,7 @@ func (f fixture) proveChunk(index int64) (content.ChunkProof, error) {
 func (f fixture) proveSpan(t testing.TB, span content.Span) []byte {
 	t.Helper()
 	proof, err := content.AppendProof(nil, bytes.NewReader(f.tree), f.size, span)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return proof
 }
 
@@ -173,9 +172,7 @@ func TestEverySpanVerifiesAndHoldsTheNodesOfABaoSlice(t *testing.T) {
 				}
 				var slice bytes.Buffer
 				groups := bytes.NewReader(f.data[span.Offset:])
-				if err := bao.ExtractSlice(&slice, groups, bytes.NewReader(f.tree), baoGroupLog, uint64(span.Offset), uint64(span.Length)); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, bao.ExtractSlice(&slice, groups, bytes.NewReader(f.tree), baoGroupLog, uint64(span.Offset), uint64(span.Length)))
 				isSingleGroup := span.Length <= group
 				if slice.Len() != 8+len(proof)+int(span.Length) || isSingleGroup && !bytes.HasPrefix(slice.Bytes()[8:], proof) {
 					t.Fatalf("size=%d span=%+v: proof differs from Bao's slice", size, span)
@@ -242,9 +239,7 @@ func TestVerifyDoesNotAllocate(t *testing.T) {
 	f := newFixture(4 * group)
 	span := content.AlignSpan(f.size, 0, f.size)
 	verifier, err := content.NewSpanVerifier(f.id, f.size, span, f.proveSpan(t, span))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if count := testing.AllocsPerRun(10, func() { err = verifier.Verify(0, f.data) }); count != 0 || err != nil {
 		t.Errorf("allocationCount=%v err=%v, expected neither", count, err)
 	}
@@ -266,9 +261,7 @@ func TestGoldenProofs(t *testing.T) {
 	}
 	f.tree, f.id = content.ComputeTree(f.data)
 	proof, err := f.proveChunk(70)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	golden.Check(t, "testdata/proofs.txt", fmt.Appendf(nil, "size %d\nid %s\ntree %x\nspan 32768 49152 %x\nchunk 70 %s\n",
 		f.size, f.id, f.tree, f.proveSpan(t, content.Span{Offset: 2 * group, Length: 3 * group}), hex.EncodeToString(signing.Encode(proof))))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func setOptionalFields(s *attestation.Statement) {
@@ -52,9 +53,7 @@ func listZeroFields(name string, value reflect.Value) (names []string) {
 // The independent verifier rejects an unknown field, so it must be tested on a vector that has each one.
 func TestOneVectorHasEveryAttestationField(t *testing.T) {
 	statement, err := signing.Decode[attestation.Statement](signStatement(accusedKey, setOptionalFields).Payload)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if names := listZeroFields("Statement", reflect.ValueOf(statement)); len(names) > 0 {
 		t.Errorf("setOptionalFields leaves %v zero; set them, and add them to verifier/src/messages.js", names)
 	}

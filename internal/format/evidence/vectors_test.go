@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const vectorDirectory = "../../../testdata/vectors/evidence"
@@ -202,8 +203,6 @@ func TestVectorsAreCurrentAndVerifyAsListed(t *testing.T) {
 		entries = append(entries, entry)
 	}
 	index, err := json.MarshalIndent(map[string]any{"archive_id": testArchive, "vectors": entries}, "", "  ")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	golden.Check(t, filepath.Join(vectorDirectory, "index.json"), append(index, '\n'))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var (
@@ -47,9 +48,7 @@ func TestRequiredSharesMeetEveryQuorumInACorrectVoter(t *testing.T) {
 }
 
 func TestAlteredCertificateIsRejected(t *testing.T) {
-	if err := freshnesstest.CertifyUntil(archive, checkpoint, expiry).Verify(archive.ID, checkpoint.VoterKeys); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, freshnesstest.CertifyUntil(archive, checkpoint, expiry).Verify(archive.ID, checkpoint.VoterKeys))
 	for name, alter := range map[string]func(*freshness.Certificate){
 		"epoch":          func(c *freshness.Certificate) { c.Header.Epoch++ },
 		"expiry":         func(c *freshness.Certificate) { c.ExpiryUnixMilli++ },

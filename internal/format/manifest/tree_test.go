@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // testingT is the part of testing.T that rapid.T also has.
@@ -116,9 +117,7 @@ func TestValidatePath(t *testing.T) {
 
 func TestEncodingMatchesGoldenFile(t *testing.T) {
 	delta, err := Tree{}.Update(append(makeFlatEntries(30), newEntry("old.txt", 1, 3), newEntry("old.txt", 3, 0)))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	actual := fmt.Appendf(nil, "root %s\nroot of 5000 entries %s\n", delta.Root, buildTree(t, makeFlatEntries(5000)).Root)
 	for _, page := range delta.NewPages {
 		actual = fmt.Appendf(actual, "page %s %x\n", page.Hash(), page.Bytes())

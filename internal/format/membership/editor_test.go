@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var deriveKey = membershiptest.DeriveKey
@@ -58,13 +59,6 @@ func newAdmission(name, prefix string, serverCount int) membership.Change {
 	return membership.Change{Kind: membership.AdmitOperator, Admission: &admission}
 }
 
-func requireSuccess(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestGenesisEncodingIsStable(t *testing.T) {
 	archive := membershiptest.NewFormat1(2, 3)
 	golden.Check(t, "testdata/genesis.hex", fmt.Appendf(nil, "%x\n%s\n", signing.Encode(archive.Genesis), archive.ID))
@@ -103,7 +97,7 @@ func TestEveryChangeNeedsEachSignerAndAppliesOnce(t *testing.T) {
 					t.Errorf("apply without signer %d = %v, expected ErrUnauthorized and no change", absentIndex, err)
 				}
 			}
-			requireSuccess(t, f.apply(testCase.change, testCase.signers...))
+			require.NoError(t, f.apply(testCase.change, testCase.signers...))
 			if f.members.Root() == f.Genesis.Members.Root() || f.Genesis.ArchiveID() != f.ID {
 				t.Error("the change must alter the result and leave the parent as it was")
 			}
@@ -120,12 +114,12 @@ func TestEveryChangeNeedsEachSignerAndAppliesOnce(t *testing.T) {
 func TestOperatorAndPrefixCarryOneVote(t *testing.T) {
 	f := newFixture(4, 4)
 	for _, name := range []string{"first", "second"} {
-		requireSuccess(t, f.apply(newAdmission(name, "192.0.2.0/24", 700), f.AdminKey, f.OperatorKeys[0], f.OperatorKeys[1], deriveKey(name)))
+		require.NoError(t, f.apply(newAdmission(name, "192.0.2.0/24", 700), f.AdminKey, f.OperatorKeys[0], f.OperatorKeys[1], deriveKey(name)))
 	}
 	if actual := len(f.members.VoterSet()); actual != 4 {
 		t.Errorf("voterCount=%d before any claim, expected 4", actual)
 	}
-	requireSuccess(t, f.claimVote(deriveKey("first0"), "first"), f.claimVote(deriveKey("first1"), "first"))
+	require.NoError(t, f.claimVote(deriveKey("first0"), "first"), f.claimVote(deriveKey("first1"), "first"))
 	if err := f.claimVote(deriveKey("second0"), "second"); err == nil || !strings.Contains(err.Error(), "prefix") {
 		t.Errorf("claim in a prefix that votes = %v", err)
 	}
@@ -138,7 +132,7 @@ func TestOldVoteClaimCannotUndoATakeover(t *testing.T) {
 	f := newFixture(4, 8)
 	oldClaim := membership.NewVoteClaim(f.ID, f.ServerKeys[1], "operator-0", 0)
 	applyOldClaim := func(editor *membership.Editor) error { return editor.Apply(oldClaim) }
-	requireSuccess(t, f.edit(applyOldClaim), f.claimVote(f.ServerKeys[0], "operator-0"))
+	require.NoError(t, f.edit(applyOldClaim), f.claimVote(f.ServerKeys[0], "operator-0"))
 	if f.edit(applyOldClaim) == nil {
 		t.Error("the replayed claim was applied")
 	}
@@ -158,12 +152,12 @@ func TestEpochChangesAtMostOneVoterInTen(t *testing.T) {
 
 func TestDoubleVoteRestrictsTheOperatorUntilReinstated(t *testing.T) {
 	f := newFixture(4, 8)
-	requireSuccess(t, f.edit(func(editor *membership.Editor) error { return editor.Exclude(f.ServerKeys[0].Public(), true) }))
+	require.NoError(t, f.edit(func(editor *membership.Editor) error { return editor.Exclude(f.ServerKeys[0].Public(), true) }))
 	addServer := membership.Change{Kind: membership.EditServers, Operator: "operator-0", Servers: []membership.NewServer{{Key: deriveKey("new").Public(), Name: "new"}}}
 	if f.apply(addServer, f.OperatorKeys[0]) == nil || f.claimVote(f.ServerKeys[1], "operator-0") == nil {
 		t.Fatal("the operator added a server or voted without the admins")
 	}
-	requireSuccess(t,
+	require.NoError(t,
 		f.apply(addServer, f.OperatorKeys[0], f.AdminKey),
 		f.apply(membership.Change{Kind: membership.ReinstateOperator, Operator: "operator-0", Revision: 1}, f.AdminKey),
 		f.claimVote(f.ServerKeys[1], "operator-0"))
@@ -202,11 +196,11 @@ func TestOperatorCannotInvalidateItsRemovalByAdvancingItsRevision(t *testing.T) 
 	f := newFixture(4, 8)
 	removal := membership.Change{Kind: membership.RemoveOperator, Operator: "operator-3"}
 	governance := []signing.PrivateKey{f.AdminKey, f.OperatorKeys[0], f.OperatorKeys[1]}
-	requireSuccess(t, f.apply(membership.Change{Kind: membership.SetVoterCandidates, Operator: "operator-3"}, f.OperatorKeys[3]))
+	require.NoError(t, f.apply(membership.Change{Kind: membership.SetVoterCandidates, Operator: "operator-3"}, f.OperatorKeys[3]))
 	if f.apply(membership.Change{Kind: membership.RemoveOperator, Operator: "operator-3", Revision: 2}, governance...) == nil {
 		t.Fatal("a removal that names a future revision was applied")
 	}
-	requireSuccess(t, f.apply(removal, governance...))
+	require.NoError(t, f.apply(removal, governance...))
 	if !f.members.HasEffect(removal) || f.apply(removal, governance...) == nil {
 		t.Error("the removal must take effect, and only once")
 	}
@@ -223,13 +217,13 @@ func TestOperatorAloneCannotExhaustTheServerIndexes(t *testing.T) {
 		}
 		previousKey = key
 		if keyCount < expectedKeyCount {
-			requireSuccess(t, f.apply(replacement, f.OperatorKeys[0]))
+			require.NoError(t, f.apply(replacement, f.OperatorKeys[0]))
 			continue
 		}
 		if err := f.apply(replacement, f.OperatorKeys[0]); !errors.Is(err, membership.ErrUnauthorized) {
 			t.Fatalf("adding key number %d without the admins = %v, expected ErrUnauthorized", keyCount+1, err)
 		}
-		requireSuccess(t, f.apply(replacement, f.OperatorKeys[0], f.AdminKey))
+		require.NoError(t, f.apply(replacement, f.OperatorKeys[0], f.AdminKey))
 	}
 }
 
@@ -242,12 +236,12 @@ func TestSignatureWorkOfAChangeIsBounded(t *testing.T) {
 	if err := signed.Validate(f.ID); err == nil || !strings.Contains(err.Error(), "split the change") {
 		t.Errorf("Validate = %v, expected a refusal before the first signature check", err)
 	}
-	requireSuccess(t, f.apply(signed.Change, f.AdminKey, f.OperatorKeys[0], f.PublisherKey))
+	require.NoError(t, f.apply(signed.Change, f.AdminKey, f.OperatorKeys[0], f.PublisherKey))
 }
 
 func TestRefusedChangeHasNoEffect(t *testing.T) {
 	f := newFixture(4, 8)
-	requireSuccess(t,
+	require.NoError(t,
 		f.apply(newAdmission("new", "192.0.2.0/24", 1), f.AdminKey, f.OperatorKeys[0], f.OperatorKeys[1], deriveKey("new")),
 		f.apply(membership.Change{Kind: membership.SetVoterCandidates, Operator: "operator-3"}, f.OperatorKeys[3]))
 	otherKey := newAdmission("new", "192.0.2.0/24", 1)

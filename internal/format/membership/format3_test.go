@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func newFormat2Fixture(operatorCount, serverCount int) *fixture {
@@ -60,7 +61,7 @@ func TestOperatorKeyCannotInvalidateADecisionOfGovernance(t *testing.T) {
 		{Kind: membership.ReinstateOperator, Operator: "operator-3"},
 	} {
 		for format, f := range map[int]*fixture{2: newFormat2Fixture(4, 8), 3: newFixture(4, 8)} {
-			requireSuccess(t,
+			require.NoError(t,
 				f.applyDraft(membership.Change{Kind: membership.SetVoterCandidates, Operator: "operator-3"}, f.OperatorKeys[3]),
 				f.applyDraft(newKeyRotation(thiefKey), f.OperatorKeys[3], thiefKey))
 			if f.apply(decision, thiefKey, newKey) == nil {
@@ -79,10 +80,10 @@ func TestOperatorKeyCannotInvalidateADecisionOfGovernance(t *testing.T) {
 func TestLaterAdminSignatureOrUpgradeInvalidatesAnEarlierDecision(t *testing.T) {
 	votingOff := membership.Change{Kind: membership.SetVoting, Operator: "operator-3", NonVoting: true}
 	for format, f := range map[int]*fixture{2: newFormat2Fixture(4, 8), 3: newFixture(4, 8)} {
-		requireSuccess(t, f.apply(votingOff, f.OperatorKeys[3]),
+		require.NoError(t, f.apply(votingOff, f.OperatorKeys[3]),
 			f.applyDraft(membership.Change{Kind: membership.SetVoting, Operator: "operator-3"}, f.OperatorKeys[3], f.AdminKey))
 		if format == 2 {
-			requireSuccess(t, f.upgradeToFormat3())
+			require.NoError(t, f.upgradeToFormat3())
 		}
 		if f.apply(votingOff, f.listGovernanceKeys()...) == nil {
 			t.Errorf("format=%d: a change of revision 0 undid a later one that the admins signed", format)
@@ -93,7 +94,7 @@ func TestLaterAdminSignatureOrUpgradeInvalidatesAnEarlierDecision(t *testing.T) 
 func TestReplacedOperatorKeyIsNeverAcceptedAgain(t *testing.T) {
 	f := newFixture(4, 4)
 	first, second := f.OperatorKeys[3], deriveKey("second")
-	requireSuccess(t, f.applyDraft(newKeyRotation(second), first, second))
+	require.NoError(t, f.applyDraft(newKeyRotation(second), first, second))
 	admission := newAdmission("new", "192.0.2.0/24", 1)
 	admission.Admission.Key = first.Public()
 	if f.applyDraft(newKeyRotation(first), first, second) == nil || f.apply(admission, f.listGovernanceKeys(first)...) == nil {
@@ -106,26 +107,26 @@ func TestOperatorAloneAddsAtMost16FormerKeys(t *testing.T) {
 	current := f.OperatorKeys[3]
 	for index := range 16 {
 		next := deriveKey(fmt.Sprint("key", index))
-		requireSuccess(t, f.applyDraft(newKeyRotation(next), current, next))
+		require.NoError(t, f.applyDraft(newKeyRotation(next), current, next))
 		current = next
 	}
 	last := deriveKey("last")
 	if err := f.applyDraft(newKeyRotation(last), current, last); !errors.Is(err, membership.ErrUnauthorized) {
 		t.Errorf("error=%v, expected %v", err, membership.ErrUnauthorized)
 	}
-	requireSuccess(t, f.applyDraft(newKeyRotation(last), f.listGovernanceKeys(last)...))
+	require.NoError(t, f.applyDraft(newKeyRotation(last), f.listGovernanceKeys(last)...))
 }
 
 func TestDoubleVoteOfAnExcludedServerBarsItsOperatorOnce(t *testing.T) {
 	f := newFixture(5, 10)
 	voter := f.members.Operators[3].Voter
-	requireSuccess(t, f.excludeServer(voter, false), f.claimVote(f.ServerKeys[7], "operator-3"), f.excludeServer(voter, true))
+	require.NoError(t, f.excludeServer(voter, false), f.claimVote(f.ServerKeys[7], "operator-3"), f.excludeServer(voter, true))
 	if operator := f.members.Operators[3]; !operator.VoteBarred || operator.HasVoter() {
 		t.Fatalf("operator=%+v, expected it to be barred", operator)
 	}
-	requireSuccess(t, f.applyDraft(membership.Change{Kind: membership.ReinstateOperator, Operator: "operator-3"}, f.AdminKey))
+	require.NoError(t, f.applyDraft(membership.Change{Kind: membership.ReinstateOperator, Operator: "operator-3"}, f.AdminKey))
 	upgraded := newFormat2Fixture(5, 10)
-	requireSuccess(t, upgraded.excludeServer(voter, true), upgraded.upgradeToFormat3())
+	require.NoError(t, upgraded.excludeServer(voter, true), upgraded.upgradeToFormat3())
 	for _, err := range []error{f.excludeServer(voter, true), f.excludeServer(voter, false), upgraded.excludeServer(voter, true)} {
 		if !errors.Is(err, membership.ErrNoEffect) {
 			t.Errorf("error=%v for repeated evidence, expected %v", err, membership.ErrNoEffect)
@@ -139,7 +140,7 @@ func TestRemovingAVoterKeepsTheOfflineTolerance(t *testing.T) {
 		for successor, servers := range map[signing.PublicKey][]membership.NewServer{added[0].Key: added, deriveKey("server-1").Public(): nil} {
 			f := newFixture(voterCount, 2*voterCount)
 			removed := []signing.PublicKey{f.members.Operators[0].Voter}
-			requireSuccess(t, f.apply(membership.Change{Kind: membership.EditServers, Operator: "operator-0", Keys: removed, Servers: servers}, f.OperatorKeys[0]))
+			require.NoError(t, f.apply(membership.Change{Kind: membership.EditServers, Operator: "operator-0", Keys: removed, Servers: servers}, f.OperatorKeys[0]))
 			voters, operator := f.members.VoterSet(), f.members.Operators[0]
 			if actual, expected := len(voters)-voters.QuorumSize(), voterCount-membership.QuorumSize(voterCount); actual != expected {
 				t.Errorf("voterCount=%d: offlineTolerance=%d, expected %d", voterCount, actual, expected)
@@ -155,14 +156,14 @@ func TestRemovingAVoterKeepsTheOfflineTolerance(t *testing.T) {
 func TestFormat3EncodingIsStable(t *testing.T) {
 	archive, newKey := membershiptest.NewFormat3(4, 4), deriveKey("new")
 	f := &fixture{Archive: archive, members: archive.Genesis.Members}
-	requireSuccess(t, f.apply(newKeyRotation(newKey), f.listGovernanceKeys(newKey)...), f.excludeServer(f.members.Operators[2].Voter, true))
+	require.NoError(t, f.apply(newKeyRotation(newKey), f.listGovernanceKeys(newKey)...), f.excludeServer(f.members.Operators[2].Voter, true))
 	golden.Check(t, "testdata/format-3.hex", fmt.Appendf(nil, "%s\n%x\n", f.ID, signing.Encode(f.members)))
 }
 
 func TestInactiveKeysShareOneAccount(t *testing.T) {
 	f := newFixture(4, 12)
 	removed, excluded, active := f.ServerKeys[10].Public(), f.ServerKeys[11].Public(), f.ServerKeys[9].Public()
-	requireSuccess(t, f.excludeServer(excluded, false),
+	require.NoError(t, f.excludeServer(excluded, false),
 		f.apply(membership.Change{Kind: membership.EditServers, Operator: "operator-3", Keys: []signing.PublicKey{removed}}, f.OperatorKeys[3]))
 	for key, expected := range map[signing.PublicKey]int{active: 3, removed: membership.UnknownOperator, excluded: membership.UnknownOperator, {1}: membership.UnknownOperator} {
 		if actual := f.members.FindAccount(key); actual != expected {
@@ -175,14 +176,14 @@ func TestGovernanceWaitsForNoOperatorWithoutAServer(t *testing.T) {
 	f, admission := newFormat2Fixture(3, 3), newAdmission("new", "192.0.2.0/24", 1)
 	for _, index := range []int{1, 2} {
 		departure := membership.Change{Kind: membership.EditServers, Operator: fmt.Sprint("operator-", index), Keys: []signing.PublicKey{f.ServerKeys[index].Public()}}
-		requireSuccess(t, f.apply(departure, f.OperatorKeys[index]))
+		require.NoError(t, f.apply(departure, f.OperatorKeys[index]))
 	}
 	formatErr := f.apply(admission, f.AdminKey, f.OperatorKeys[0], deriveKey("new"))
-	requireSuccess(t, f.upgradeToFormat3())
+	require.NoError(t, f.upgradeToFormat3())
 	for _, err := range []error{formatErr, f.apply(admission, f.AdminKey, deriveKey("new"))} {
 		if !errors.Is(err, membership.ErrUnauthorized) {
 			t.Errorf("error=%v in format 2 or without the remaining operator, expected %v", err, membership.ErrUnauthorized)
 		}
 	}
-	requireSuccess(t, f.apply(admission, f.AdminKey, f.OperatorKeys[0], deriveKey("new")))
+	require.NoError(t, f.apply(admission, f.AdminKey, f.OperatorKeys[0], deriveKey("new")))
 }

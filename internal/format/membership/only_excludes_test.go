@@ -6,6 +6,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestOnlyExcludesRefusesEveryOtherChangeOfRights(t *testing.T) {
@@ -19,9 +20,7 @@ func TestOnlyExcludesRefusesEveryOtherChangeOfRights(t *testing.T) {
 		"takeover":  func(m *membership.Membership) { m.Operators[0].Voter = signing.PublicKey{1} },
 	} {
 		next, err := signing.Decode[*membership.Membership](signing.Encode(previous))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		next.Servers[7].State = membership.ServerExcluded
 		edit(next)
 		if actual, expected := next.OnlyExcludes(previous), name == "none" || name == "takeover"; actual != expected {

@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func newPublisherChange(kind membership.ChangeKind, keyName, name string, prefixes ...string) membership.Change {
@@ -30,7 +31,7 @@ func TestPrefixesAndRangesAcceptTheSamePaths(t *testing.T) {
 
 func TestInvalidPublishersAreRejected(t *testing.T) {
 	f := newFixture(4, 4)
-	requireSuccess(t, f.applyDraft(newPublisherChange(membership.AddPublisher, "first", "Optics", "labs/optics"), f.AdminKey))
+	require.NoError(t, f.applyDraft(newPublisherChange(membership.AddPublisher, "first", "Optics", "labs/optics"), f.AdminKey))
 	for expected, change := range map[string]membership.Change{
 		"belongs to key":     newPublisherChange(membership.AddPublisher, "second", "Optics"),
 		"must not be a key":  newPublisherChange(membership.AddPublisher, "second", deriveKey("first").Public().String()),
@@ -53,7 +54,7 @@ func TestReplayedUpdateCannotWidenAPublisher(t *testing.T) {
 	f := newFixture(4, 4)
 	widening, _ := f.members.DraftChange(newPublisherChange(membership.UpdatePublisher, "publisher", "", "labs"), f.epoch)
 	narrowing := newPublisherChange(membership.UpdatePublisher, "publisher", "", "labs/a")
-	requireSuccess(t, f.apply(widening, f.AdminKey), f.applyDraft(narrowing, f.AdminKey))
+	require.NoError(t, f.apply(widening, f.AdminKey), f.applyDraft(narrowing, f.AdminKey))
 	if err := f.apply(widening, f.AdminKey); err == nil || f.members.HasEffect(widening) || !f.members.HasEffect(narrowing) {
 		t.Errorf("replay: err=%v publishers=%+v, expected a refusal", err, f.members.Publishers)
 	}

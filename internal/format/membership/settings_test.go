@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // newRegionalFixture returns 4 operators of 2 servers. server-0 has 500 Mbit/s in region eu.
@@ -74,7 +75,7 @@ func TestFormat2EncodingsAreStable(t *testing.T) {
 	text := fmt.Appendf(nil, "%x\n%s\n", signing.Encode(f.Genesis), f.ID)
 	for _, test := range format2Changes {
 		editor := membership.NewEditor(f.ID, 0, f.members)
-		requireSuccess(t, editor.Preview(test.change))
+		require.NoError(t, editor.Preview(test.change))
 		text = fmt.Appendf(text, "%x %s\n", signing.Encode(test.change), editor.Result().Root())
 	}
 	golden.Check(t, "testdata/format-2.hex", text)
@@ -95,7 +96,7 @@ func TestEachFormat2ChangeNeedsAllItsSignersAndAppliesOnce(t *testing.T) {
 						t.Fatalf("without signer %d: error = %v, expected ErrUnauthorized and no effect", omitted, err)
 					}
 				}
-				requireSuccess(t, f.apply(test.change, keys...))
+				require.NoError(t, f.apply(test.change, keys...))
 				if !f.members.HasEffect(test.change) {
 					t.Error("HasEffect = false after the change")
 				}
@@ -136,7 +137,7 @@ func TestFormat1RejectsFormat2UntilTheAdminsUpgrade(t *testing.T) {
 	if err := f.apply(upgrade, f.OperatorKeys...); !errors.Is(err, membership.ErrUnauthorized) {
 		t.Fatalf("upgrade without the admins: error = %v, expected ErrUnauthorized", err)
 	}
-	requireSuccess(t, f.apply(upgrade, f.AdminKey), f.apply(admission, keys...))
+	require.NoError(t, f.apply(upgrade, f.AdminKey), f.apply(admission, keys...))
 }
 
 func TestInvalidSettingsAreRejected(t *testing.T) {
@@ -172,7 +173,7 @@ func TestInvalidSettingsAreRejected(t *testing.T) {
 func TestRemovingARegionClearsItOnItsServers(t *testing.T) {
 	runInFormats(t, func(t *testing.T, format int) {
 		f := newRegionalFixture(format)
-		requireSuccess(t, f.apply(membership.Change{Kind: membership.SetRegions, Regions: []string{"us"}}, f.AdminKey))
+		require.NoError(t, f.apply(membership.Change{Kind: membership.SetRegions, Regions: []string{"us"}}, f.AdminKey))
 		if actual := f.members.Servers[0]; actual.Region != "" || actual.LinkMbit != 500 || actual.CapacityBytes != 1000 {
 			t.Errorf("server = %+v, expected no region, and the same link and capacity", actual)
 		}
@@ -196,17 +197,17 @@ func TestAPrefixKeepsOneVoteWhileOperatorsStopVotingOrMove(t *testing.T) {
 		f := newRegionalFixture(format)
 		keys := append([]signing.PrivateKey{f.AdminKey, deriveKey("later")}, f.OperatorKeys...)
 		prefix := f.members.Operators[0].Prefix
-		requireSuccess(t, f.apply(newAdmission("later", prefix, 2), keys...),
+		require.NoError(t, f.apply(newAdmission("later", prefix, 2), keys...),
 			f.apply(membership.Change{Kind: membership.SetVoting, Operator: "operator-0", NonVoting: true}, keys...))
 		if f.claimVote(f.ServerKeys[0], "operator-0") == nil || len(f.members.VoterSet()) != 3 || f.members.StoringOperatorCount() != 5 {
 			t.Fatal("a non-voting operator must store, and neither keep nor claim a vote")
 		}
-		requireSuccess(t, f.claimVote(deriveKey("later0"), "later"),
+		require.NoError(t, f.claimVote(deriveKey("later0"), "later"),
 			f.apply(membership.Change{Kind: membership.SetVoting, Operator: "operator-0", Revision: 1}, keys...))
 		if f.claimVote(f.ServerKeys[0], "operator-0") == nil {
 			t.Fatal("the earlier operator claimed a second vote for the prefix")
 		}
-		requireSuccess(t, f.claimVote(deriveKey("later1"), "later"),
+		require.NoError(t, f.claimVote(deriveKey("later1"), "later"),
 			f.apply(membership.Change{Kind: membership.SetOperatorPrefix, Operator: "operator-1", Prefix: prefix}, keys...))
 		if f.members.Operators[1].HasVoter() || f.claimVote(f.ServerKeys[2], "operator-1") == nil {
 			t.Fatal("an operator that moved into the prefix has a second vote for it")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var exampleQuery = Query{Epoch: 7, Root: signing.Hash{1}, KnownPages: []signing.Hash{{1}}, Paths: []string{"a/b"}, WithMirrors: true}
@@ -24,9 +25,7 @@ func TestHolderIndexInvertsTheMap(t *testing.T) {
 	encode := func(shards ...uint32) MirrorShards { return MirrorShards{Shards: EncodeShards(slices.Values(shards))} }
 	holderMap := append([]MirrorShards{encode(0, 200, 255), encode(), encode(200)}, slices.Repeat([]MirrorShards{encode(7)}, 300)...)
 	index, err := NewHolderIndex(holderMap, 256)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for shard, expected := range map[uint32][]uint16{0: {0}, 1: {}, 200: {0, 2}, 255: {0}} {
 		if actual := slices.Sorted(slices.Values(index.Holders(shard))); !slices.Equal(actual, expected) {
 			t.Errorf("Holders(%d) = %v, expected %v", shard, actual, expected)

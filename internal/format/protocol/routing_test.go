@@ -8,6 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestParseAnswerBoundsEveryHint(t *testing.T) {
@@ -22,9 +23,7 @@ func TestParseAnswerBoundsEveryHint(t *testing.T) {
 	}
 	sent.SetRouting(routing)
 	answer, err := ParseAnswer(signing.Encode(sent))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	regions := map[string]bool{answer.Routing.Region: true}
 	for mirror := range answer.listMirrors() {
 		regions[mirror.Link.Region] = true

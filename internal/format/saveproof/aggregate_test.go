@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // The genesis has the keys of voters 0, 3 and 4, and voter 1 registers its own. Voter 2 signs separately throughout.
@@ -51,9 +52,7 @@ func TestVerifyChecksAggregatedCommits(t *testing.T) {
 		"zero-sum": func(_ *certificate.Chain, q *certificate.Quorum) { clear(q.Aggregate.Sum) },
 		"outside-subgroup": func(_ *certificate.Chain, q *certificate.Quorum) {
 			var sum curve.G2Affine
-			if err := sum.Unmarshal(q.Aggregate.Sum); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, sum.Unmarshal(q.Aggregate.Sum))
 			torsion := curve.GeneratePointNotInG2(*new(curve.E2).SetOne())
 			q.Aggregate.Sum = sum.FromJacobian(torsion.AddMixed(&sum)).Marshal()
 		},
@@ -74,9 +73,7 @@ func TestVerifyChecksAggregatedCommits(t *testing.T) {
 		},
 	} {
 		chain, err := signing.Decode[certificate.Chain](file.Chain)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		alter(&chain, &chain.Latest.Commits)
 		altered := file
 		altered.Chain = signing.Encode(chain)

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestVerifyReadsAChainWithRecoveries(t *testing.T) {
@@ -42,9 +43,7 @@ func TestVerifyRefusesAnAlteredRecovery(t *testing.T) {
 		"base-commits": func(r *certificate.Recovery) { r.Base.Commits = certificate.Quorum{} },
 	} {
 		chain, err := signing.Decode[certificate.Chain](file.Chain)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		alter(chain.Transitions[0].Recovery)
 		altered := file
 		altered.Chain = signing.Encode(chain)

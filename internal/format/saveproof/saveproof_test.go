@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var (
@@ -34,13 +35,9 @@ func buildFileIn(t testing.TB, archive membershiptest.Archive) File {
 	ledger.Publish(files)
 	ledger.Retire("test", retiredClaim.Path)
 	chain, err := ledger.Chain(0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	file, err := New(archive.Genesis, chain, []Claim{savedClaim, otherClaim}, ledger.Pages())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return file
 }
 

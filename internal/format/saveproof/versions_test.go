@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // buildVersionedFile replaces savedClaim's path in epoch 2, calls applyChanges, and proves the result.
@@ -30,9 +31,7 @@ func buildVersionedFile(t *testing.T, archive membershiptest.Archive, applyChang
 		if err == nil {
 			file, err = New(archive.Genesis, chain, []Claim{savedClaim, otherClaim}, ledger.Pages())
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 	})
 	return file
 }

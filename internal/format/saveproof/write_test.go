@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // New returns the certificate of claims in one piece. pages must prove them under the latest header of chain.
@@ -30,9 +31,7 @@ func TestWriteEncodesWhatNewReturns(t *testing.T) {
 	genesis, genesisErr := membership.ParseGenesis(file.Genesis)
 	chain, chainErr := signing.Decode[certificate.Chain](file.Chain)
 	pages, err := manifest.NewPageSet(file.Pages)
-	if err := errors.Join(genesisErr, chainErr, err); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(genesisErr, chainErr, err))
 	fullPart := slices.Repeat([]Claim{savedClaim}, partClaimCount)
 	for _, claims := range [][]Claim{nil, fullPart, append(slices.Clone(fullPart), otherClaim), append([]Claim{{Path: savedClaim.Path}}, fullPart...)} {
 		expected, expectedErr := New(genesis, chain, claims, pages)

@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/shardhint"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func buildTree(t testing.TB, fileCount int) (manifest.Tree, []manifest.Entry) {
@@ -18,9 +19,7 @@ func buildTree(t testing.TB, fileCount int) (manifest.Tree, []manifest.Entry) {
 		entries[index] = manifest.Entry{Path: path, AddedEpoch: 1, Object: content.DescribeBytes([]byte(path))}
 	}
 	delta, err := manifest.Tree{}.Update(entries)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	pages := manifest.PageSet{}
 	for _, page := range delta.NewPages {
 		pages.Add(page)

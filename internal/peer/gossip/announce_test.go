@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestReportIsAnnouncedOnEveryLinkButMostlyInOneDirection(t *testing.T) {
@@ -26,7 +27,7 @@ func TestReportIsAnnouncedOnEveryLinkButMostlyInOneDirection(t *testing.T) {
 		for _, node := range m.nodes {
 			linkCount += int64(len(node.peers.sample(math.MaxInt)))
 		}
-		requireNoError(t, m.nodes[7].SubmitEvidence(m.newEvidence(3)))
+		require.NoError(t, m.nodes[7].SubmitEvidence(m.newEvidence(3)))
 		m.waitUntil("the evidence arrives", time.Second, m.nodes, hasExcluded(3))
 		time.Sleep(time.Second)
 		if actual := announcementCount.Load(); actual < linkCount/2 || actual > linkCount*3/4 {
@@ -48,7 +49,7 @@ func TestReportReachesTheOnlyPeerThatDoesNotWithholdIt(t *testing.T) {
 		// The first announcement of each report misses that peer more often than not.
 		for accused := 1; accused < len(m.nodes); accused++ {
 			if accused != index {
-				requireNoError(t, origin.SubmitEvidence(m.newEvidence(accused)))
+				require.NoError(t, origin.SubmitEvidence(m.newEvidence(accused)))
 				m.waitUntil("the evidence arrives", time.Second, m.nodes[index:index+1], hasExcluded(accused))
 			}
 		}

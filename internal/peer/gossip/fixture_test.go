@@ -22,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // fakeLedger holds one header, and a membership that tests may replace.
@@ -146,9 +147,7 @@ func (m *testMesh) start(index int, modifiers ...func(*Config)) *testNode {
 	}
 	var err error
 	node.Service, err = New(config)
-	if err != nil {
-		m.t.Fatal(err)
-	}
+	require.NoError(m.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = node.Run(ctx) })

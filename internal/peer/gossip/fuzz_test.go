@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func FuzzDelta(f *testing.F) {
@@ -72,9 +73,7 @@ func FuzzMessages(f *testing.F) {
 			DataDirectory: directory, ArchiveID: m.archive.ID, Key: m.archive.ServerKeys[0], Policy: m.archive.Genesis.Policy,
 			Network: network, SetAddress: func(signing.PublicKey, string) {}, Ledger: newFakeLedger(m.archive.Genesis.Members),
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		service.PublishAttestation(held, false)
 		for _, handler := range network.handlers {
 			_, _ = handler(t.Context(), peer, data)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestRoutineAttestationsReachEveryNodeAboutOnce(t *testing.T) {
@@ -84,9 +85,7 @@ func TestServerWithoutPeersStartsDespiteADamagedAddressFile(t *testing.T) {
 		m := newTestMesh(t, newArchive(4, 4, 0))
 		first := m.start(3)
 		first.stop()
-		if err := os.WriteFile(first.getAddressPath(), []byte("{\"x"), 0o644); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(first.getAddressPath(), []byte("{\"x"), 0o644))
 		startedAt := time.Now()
 		<-m.start(3, func(c *Config) { c.DataDirectory = first.config.DataDirectory }).Synced()
 		if elapsed := time.Since(startedAt); elapsed > syncTimeout+time.Second {
@@ -157,9 +156,7 @@ func TestSlowLinkStillReceivesEverything(t *testing.T) {
 		m := startMesh(t, newArchive(6, 6, 0))
 		m.SetDelay(12 * time.Second)
 		sequence := m.attest(5, false)
-		if err := m.nodes[0].SubmitEvidence(m.newEvidence(4)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, m.nodes[0].SubmitEvidence(m.newEvidence(4)))
 		m.waitUntil("everything arrives", time.Minute, m.nodes, func(node *testNode) bool {
 			return node.getSequence(m.nodes[5].self) == sequence && node.reports.isExcluded(4)
 		})

@@ -8,6 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestInactiveKeySpendsNoBudgetOfItsOperator(t *testing.T) {
@@ -20,9 +21,7 @@ func TestInactiveKeySpendsNoBudgetOfItsOperator(t *testing.T) {
 			node.ledger.state.Store(&ledger.State{Members: &membership.Membership{Operators: members.Operators, Servers: servers}})
 		},
 		"uncertified evidence": func(m *testMesh, node *testNode) {
-			if err := node.SubmitEvidence(m.newEvidence(stolen)); err != nil {
-				m.t.Fatal(err)
-			}
+			require.NoError(m.t, node.SubmitEvidence(m.newEvidence(stolen)))
 		},
 	} {
 		runInBubble(t, name, func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var (
@@ -75,9 +76,7 @@ func TestMeasureSteadyState(t *testing.T) {
 		mutex.Unlock()
 		t.Logf("every server urgent within 10 s: %d bytes received by one, delay p50 %v, p99 %v",
 			honest[9].network.ReceivedBytes.Load(), sorted[len(sorted)/2], sorted[len(sorted)*99/100])
-		if err := honest[2].SubmitEvidence(m.newEvidence(3)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, honest[2].SubmitEvidence(m.newEvidence(3)))
 		t.Logf("evidence reached every node after %v", m.waitUntil("the evidence arrives", time.Minute, m.nodes, hasExcluded(3)))
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // reportFixture holds one valid report of each kind against server 1.
@@ -50,7 +51,7 @@ func (f reportFixture) openService(t *testing.T, dataDirectory string) *Service 
 		DataDirectory: dataDirectory, ArchiveID: f.archive.ID, Key: f.archive.ServerKeys[0], Policy: f.archive.Genesis.Policy,
 		Network: &scriptedNetwork{}, SetAddress: func(signing.PublicKey, string) {}, Ledger: newFakeLedger(f.archive.Genesis.Members),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return service
 }
 
@@ -65,13 +66,6 @@ func (f reportFixture) requireStoredReport(t *testing.T, service *Service, kind 
 	return restarted
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestSubmittedReportSurvivesACrashAndADamagedFileIsReplaced(t *testing.T) {
 	f := newReportFixture()
 	for kind := range reportKindCount {
@@ -79,9 +73,9 @@ func TestSubmittedReportSurvivesACrashAndADamagedFileIsReplaced(t *testing.T) {
 		corrupted := slices.Clone(encoded)
 		corrupted[len(corrupted)-1] ^= 1
 		for _, damaged := range [][]byte{nil, encoded[:1], encoded[:len(encoded)/2], encoded[:len(encoded)-1], make([]byte, len(encoded)), corrupted} {
-			requireNoError(t, service.submitReport(kind, encoded))
+			require.NoError(t, service.submitReport(kind, encoded))
 			f.requireStoredReport(t, service, kind, encoded)
-			requireNoError(t, os.WriteFile(service.getReportPath(kind, f.accused), damaged, 0o644))
+			require.NoError(t, os.WriteFile(service.getReportPath(kind, f.accused), damaged, 0o644))
 			service = f.requireStoredReport(t, service, kind, nil)
 		}
 	}
@@ -90,12 +84,12 @@ func TestSubmittedReportSurvivesACrashAndADamagedFileIsReplaced(t *testing.T) {
 func TestCrashWhileAReportIsReplacedKeepsTheOldOne(t *testing.T) {
 	f := newReportFixture()
 	service, newer := f.openService(t, t.TempDir()), f.encodeLoss(2000)
-	requireNoError(t, service.submitReport(ReportLoss, f.encoded[ReportLoss]))
+	require.NoError(t, service.submitReport(ReportLoss, f.encoded[ReportLoss]))
 	for _, writtenLength := range []int{0, len(newer) / 2, len(newer)} {
-		requireNoError(t, os.WriteFile(filepath.Join(service.directory, ".tmp-1"), newer[:writtenLength], 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(service.directory, ".tmp-1"), newer[:writtenLength], 0o600))
 		service = f.requireStoredReport(t, service, ReportLoss, f.encoded[ReportLoss])
 	}
-	requireNoError(t, errors.Join(service.submitReport(ReportLoss, newer), service.submitReport(ReportLoss, f.encoded[ReportLoss])))
+	require.NoError(t, errors.Join(service.submitReport(ReportLoss, newer), service.submitReport(ReportLoss, f.encoded[ReportLoss])))
 	f.requireStoredReport(t, service, ReportLoss, newer)
 }
 
@@ -104,10 +98,10 @@ func TestReportsAndAddressesAreWrittenAfterTheDiskRecovers(t *testing.T) {
 		m := newTestMesh(t, newArchive(3, 3, 0))
 		f, dataDirectory := newReportFixture(), filepath.Join(t.TempDir(), "unmounted")
 		node := m.start(0, func(c *Config) { c.DataDirectory = dataDirectory })
-		requireNoError(t, node.submitReport(ReportEvidence, f.encoded[ReportEvidence]))
+		require.NoError(t, node.submitReport(ReportEvidence, f.encoded[ReportEvidence]))
 		node.recordAddress(f.accused, "peer-1")
 		time.Sleep(5 * time.Minute)
-		requireNoError(t, os.Mkdir(dataDirectory, 0o755))
+		require.NoError(t, os.Mkdir(dataDirectory, 0o755))
 		time.Sleep(5 * time.Minute)
 		restarted := f.requireStoredReport(t, node.Service, ReportEvidence, f.encoded[ReportEvidence])
 		if actual := restarted.addresses.signed[f.accused]; actual != "peer-1" {
@@ -124,9 +118,9 @@ func FuzzStoredFiles(f *testing.F) {
 	f.Add([]byte(`{"` + fixture.accused.String() + `": "peer-1"}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		service := fixture.openService(t, t.TempDir())
-		requireNoError(t, os.WriteFile(service.getAddressPath(), data, 0o644))
+		require.NoError(t, os.WriteFile(service.getAddressPath(), data, 0o644))
 		for kind := range reportKindCount {
-			requireNoError(t, os.WriteFile(service.getReportPath(kind, fixture.accused), data, 0o644))
+			require.NoError(t, os.WriteFile(service.getReportPath(kind, fixture.accused), data, 0o644))
 		}
 		service = fixture.openService(t, service.config.DataDirectory)
 		ids, _ := service.reports.summarize()

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestEvidenceOutrunsSybilsThatAnnounceAndWithholdIt(t *testing.T) {
@@ -35,9 +36,7 @@ func TestEvidenceOutrunsSybilsThatAnnounceAndWithholdIt(t *testing.T) {
 			}
 		}
 		time.Sleep(50 * time.Millisecond)
-		if err := m.nodes[7].SubmitEvidence(m.newEvidence(3)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, m.nodes[7].SubmitEvidence(m.newEvidence(3)))
 		m.waitUntil("the evidence arrives", 2*time.Second, m.nodes[:honestCount], hasExcluded(3))
 		sequence := m.attest(9, false)
 		m.waitUntil("attestations still spread", 20*time.Second, m.nodes[:honestCount], func(node *testNode) bool { return node.getSequence(m.nodes[9].self) == sequence })
@@ -49,9 +48,7 @@ func TestEvidenceCrossesAHealedPartitionInBothDirections(t *testing.T) {
 		m := startMesh(t, newArchive(8, 8, 0))
 		isolated := m.nodes[7].self
 		m.SetFilter(func(from, to signing.PublicKey, _ string) bool { return from != isolated && to != isolated })
-		if err := errors.Join(m.nodes[7].SubmitEvidence(m.newEvidence(2)), m.nodes[0].SubmitEvidence(m.newEvidence(3))); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, errors.Join(m.nodes[7].SubmitEvidence(m.newEvidence(2)), m.nodes[0].SubmitEvidence(m.newEvidence(3))))
 		time.Sleep(5 * time.Minute)
 		m.SetFilter(nil)
 		m.waitUntil("both pieces arrive", 15*time.Second, m.nodes, func(node *testNode) bool { return hasExcluded(2)(node) && hasExcluded(3)(node) })
@@ -62,9 +59,7 @@ func TestEvidenceSurvivesARestartAndDamageIsFetchedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := startMesh(t, newArchive(4, 4, 0))
 		accused, directory := m.nodes[3].self, m.nodes[2].config.DataDirectory
-		if err := m.nodes[0].SubmitEvidence(m.newEvidence(3)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, m.nodes[0].SubmitEvidence(m.newEvidence(3)))
 		time.Sleep(time.Second)
 		m.nodes[2].stop()
 		m.SetFilter(func(_, _ signing.PublicKey, _ string) bool { return false })
@@ -74,9 +69,7 @@ func TestEvidenceSurvivesARestartAndDamageIsFetchedAgain(t *testing.T) {
 		if replayed.Load() != accused {
 			t.Fatalf("replayed finding on %v, expected %s", replayed.Load(), accused)
 		}
-		if err := os.WriteFile(restarted.getReportPath(ReportEvidence, accused), []byte("damaged"), 0o644); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(restarted.getReportPath(ReportEvidence, accused), []byte("damaged"), 0o644))
 		if _, found := restarted.Evidence(accused); found {
 			t.Fatal("Evidence returned a damaged file")
 		}
@@ -177,9 +170,7 @@ func TestConflictsAndTheLatestLossSpreadWithoutExcluding(t *testing.T) {
 		}
 		err := m.nodes[0].SubmitConflict(evidence.VoteConflict{First: signVote(1), Second: signVote(2)})
 		err = errors.Join(err, submitLoss(0), submitLoss(-time.Hour), submitLoss(0))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if submitLoss(time.Hour) == nil {
 			t.Error("SubmitLoss accepted a postdated loss, which would hide later ones")
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestEvidenceIsRestoredAfterAnEmptyLedgerHasCaughtUp(t *testing.T) {
@@ -15,7 +16,7 @@ func TestEvidenceIsRestoredAfterAnEmptyLedgerHasCaughtUp(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				m := startMesh(t, newArchive(4, 4, 0))
 				for _, node := range m.nodes {
-					requireNoError(t, node.SubmitEvidence(m.newEvidence(3)))
+					require.NoError(t, node.SubmitEvidence(m.newEvidence(3)))
 				}
 				m.nodes[0].stop()
 				config, empty := m.nodes[0].config, newFakeLedger(newArchive(1, 1, 0).Genesis.Members)
@@ -28,7 +29,7 @@ func TestEvidenceIsRestoredAfterAnEmptyLedgerHasCaughtUp(t *testing.T) {
 					config.DataDirectory = t.TempDir()
 				}
 				restarted, err := New(config)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				var accused signing.PublicKey
 				restarted.OnEvidence(func(_ evidence.Evidence, finding evidence.Finding) { accused = finding.Server })
 				empty.state.Store(&ledger.State{Members: m.archive.Genesis.Members})

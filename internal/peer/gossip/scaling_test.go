@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // BenchmarkAttestationInterval measures one server's share of an interval in which every server
@@ -26,9 +27,7 @@ func BenchmarkAttestationInterval(b *testing.B) {
 					DataDirectory: b.TempDir(), ArchiveID: m.archive.ID, Key: m.archive.ServerKeys[index], Policy: policy,
 					Network: network, SetAddress: func(signing.PublicKey, string) {}, Ledger: newFakeLedger(members),
 				})
-				if err != nil {
-					b.Fatal(err)
-				}
+				require.NoError(b, err)
 				return service, network
 			}
 			source, _ := create(0)

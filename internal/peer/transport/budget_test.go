@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestServersOfOneOperatorShareABudgetThatOthersDoNot(t *testing.T) {
@@ -36,7 +37,7 @@ func TestServersOfOneOperatorShareABudgetThatOthersDoNot(t *testing.T) {
 	for range maxInFlightCount {
 		flooder.Send(target.self, "test.wait/1", nil)
 	}
-	waitUntil(t, "the budget is in use", func() bool { return runningCount.Load() == maxInFlightCount })
+	require.WaitUntil(t, waitTimeout, "the budget is in use", func() bool { return runningCount.Load() == maxInFlightCount })
 	if _, err := sibling.Call(t.Context(), target.self, echoMethod, nil); !errors.Is(err, ErrOverloaded) {
 		t.Errorf("Call from the same operator = %v, expected ErrOverloaded", err)
 	}
@@ -45,7 +46,7 @@ func TestServersOfOneOperatorShareABudgetThatOthersDoNot(t *testing.T) {
 	}
 	other.requireEcho(t, target)
 	close(unblock)
-	waitUntil(t, "the budget is released", func() bool {
+	require.WaitUntil(t, waitTimeout, "the budget is released", func() bool {
 		_, err := sibling.Call(t.Context(), target.self, echoMethod, nil)
 		return err == nil
 	})
@@ -130,7 +131,7 @@ func FuzzReadFrames(f *testing.F) {
 			t.Fatal("readFrames = nil at the end of the stream")
 		}
 		budget, _ := server.findBudget(peer, PriorityNormal)
-		waitUntil(t, "every reservation is released", func() bool {
+		require.WaitUntil(t, waitTimeout, "every reservation is released", func() bool {
 			budget.mutex.Lock()
 			defer budget.mutex.Unlock()
 			return budget.inFlightCount == 0 && budget.inFlightBytes == 0

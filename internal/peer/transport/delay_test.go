@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestProbeDelayFollowsTheMajorityOfOperators(t *testing.T) {
@@ -18,12 +19,12 @@ func TestProbeDelayFollowsTheMajorityOfOperators(t *testing.T) {
 	}
 	const delay = int64(10 * minQueueingDelay)
 	faults[0].writeDelay.Store(delay)
-	waitUntil(t, "one delayed peer is outvoted", func() bool {
+	require.WaitUntil(t, waitTimeout, "one delayed peer is outvoted", func() bool {
 		isDelayed := prober.ProbeDelay()
 		return !isDelayed && prober.selectProbedLinks()[0].readQueueingDelay() > minQueueingDelay
 	})
 	faults[1].writeDelay.Store(delay)
-	waitUntil(t, "the delay of two peers is reported", prober.ProbeDelay)
+	require.WaitUntil(t, waitTimeout, "the delay of two peers is reported", prober.ProbeDelay)
 	faults[1].writeDelay.Store(0)
-	waitUntil(t, "the report ends", func() bool { return !prober.ProbeDelay() })
+	require.WaitUntil(t, waitTimeout, "the report ends", func() bool { return !prober.ProbeDelay() })
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const echoMethod = "test.echo/1"
@@ -25,17 +26,13 @@ type testServer struct {
 func startServer(t testing.TB, key signing.PrivateKey, members *membership.Membership, modifiers ...func(*Config)) testServer {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	config := Config{Key: key, Listener: listener, Members: func() *membership.Membership { return members }}
 	for _, modify := range modifiers {
 		modify(&config)
 	}
 	created, err := New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	created.Handle(echoMethod, Options{MaxBytes: MaxMessageBytes}, echoRequest)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -66,14 +63,7 @@ func (s testServer) requireEcho(t testing.TB, peer testServer) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+const waitTimeout = 20 * time.Second
 
 // faultyLinks dials connections whose writes can be counted, delayed or discarded.
 type faultyLinks struct {

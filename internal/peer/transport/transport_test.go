@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // startPair returns two members. Only the first knows the other's address.
@@ -124,9 +125,9 @@ func TestBlockingCutsBothDirectionsUntilItIsLifted(t *testing.T) {
 			t.Errorf("Call while blocked = %v, expected ErrUnreachable", err)
 		}
 	}
-	waitUntil(t, "the blocked server notices", func() bool { return !first.IsReachable(second.self) })
+	require.WaitUntil(t, waitTimeout, "the blocked server notices", func() bool { return !first.IsReachable(second.self) })
 	second.SetBlocked(nil)
-	waitUntil(t, "the peer is reachable again", func() bool { return first.IsReachable(second.self) })
+	require.WaitUntil(t, waitTimeout, "the peer is reachable again", func() bool { return first.IsReachable(second.self) })
 	first.requireEcho(t, second)
 }
 
@@ -140,7 +141,7 @@ func TestHighPriorityMessageOvertakesALargeOne(t *testing.T) {
 	first.requireEcho(t, second)
 	faults.writeDelay.Store(int64(10 * time.Millisecond))
 	first.Send(second.self, "test.vote/1", make([]byte, largeBytes))
-	waitUntil(t, "the large message is under way", func() bool { return faults.writtenBytes.Load() > 4*fragmentBytes })
+	require.WaitUntil(t, waitTimeout, "the large message is under way", func() bool { return faults.writtenBytes.Load() > 4*fragmentBytes })
 	if _, err := first.Call(t.Context(), second.self, "test.vote/1", []byte("vote")); err != nil {
 		t.Fatal(err)
 	}
@@ -157,7 +158,7 @@ func TestSilentPeerFailsItsCalls(t *testing.T) {
 	if _, err := first.Call(t.Context(), second.self, echoMethod, nil); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), errSilent.Error()) {
 		t.Errorf("Call = %v, expected %v", err, errSilent)
 	}
-	waitUntil(t, "the peer is unreachable", func() bool { return !first.IsReachable(second.self) })
+	require.WaitUntil(t, waitTimeout, "the peer is unreachable", func() bool { return !first.IsReachable(second.self) })
 }
 
 func TestSlowHandlerIsNotMistakenForSilence(t *testing.T) {
@@ -174,7 +175,7 @@ func TestSlowHandlerIsNotMistakenForSilence(t *testing.T) {
 func TestIdleLinkClosesAndThePeerStaysReachable(t *testing.T) {
 	first, second := startPair(t, func(c *Config) { c.SilenceTimeout, c.IdleTimeout = time.Second, 100*time.Millisecond })
 	first.requireEcho(t, second)
-	waitUntil(t, "the link closes", func() bool { return first.countLinks()+second.countLinks() == 0 })
+	require.WaitUntil(t, waitTimeout, "the link closes", func() bool { return first.countLinks()+second.countLinks() == 0 })
 	if !first.IsReachable(second.self) {
 		t.Error("IsReachable = false after an idle close")
 	}
@@ -187,7 +188,7 @@ func TestSimultaneousOpenLeavesOneLink(t *testing.T) {
 	first.Send(second.self, echoMethod, nil)
 	second.requireEcho(t, first)
 	first.requireEcho(t, second)
-	waitUntil(t, "one link remains", func() bool { return first.countLinks() == 1 && second.countLinks() == 1 })
+	require.WaitUntil(t, waitTimeout, "one link remains", func() bool { return first.countLinks() == 1 && second.countLinks() == 1 })
 	first.requireEcho(t, second)
 	second.requireEcho(t, first)
 }
@@ -196,10 +197,10 @@ func TestRestartedPeerIsReachedAtItsNewAddress(t *testing.T) {
 	first, second := startPair(t)
 	first.requireEcho(t, second)
 	second.stop()
-	waitUntil(t, "the peer is unreachable", func() bool { return !first.IsReachable(second.self) })
+	require.WaitUntil(t, waitTimeout, "the peer is unreachable", func() bool { return !first.IsReachable(second.self) })
 	restarted := startServer(t, second.config.Key, second.config.Members())
 	first.learnAddress(restarted)
-	waitUntil(t, "a call succeeds", func() bool {
+	require.WaitUntil(t, waitTimeout, "a call succeeds", func() bool {
 		_, err := first.Call(t.Context(), restarted.self, echoMethod, nil)
 		return err == nil
 	})

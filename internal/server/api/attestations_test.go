@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // predecessorGossip has no statement but predecessors.
@@ -30,9 +31,7 @@ func TestAttestationsIncludeTheAuditedPredecessors(t *testing.T) {
 	expected := []attestation.Signed{{Signer: signing.PublicKey{1}, Payload: []byte{2}}}
 	handler := &Handler{config: Config{Ledger: ledgertest.Open(t, membershiptest.New(1, 1)).Ledger, Gossip: predecessorGossip{predecessors: expected}}}
 	answer, err := handler.getAttestations(nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	actual, err := signing.Decode[protocol.Attestations](signing.Encode(answer))
 	if err != nil || !reflect.DeepEqual(actual.Attestations, expected) {
 		t.Errorf("attestations=%v err=%v, expected %v", actual.Attestations, err, expected)

@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestHolderMapListsAssignedServersBeforeTheirFirstAudits(t *testing.T) {
@@ -22,13 +23,9 @@ func TestHolderMapListsAssignedServersBeforeTheirFirstAudits(t *testing.T) {
 	})
 	response := sendRequest(mesh, http.MethodPost, "/v1/query", signing.Encode(protocol.Query{WithHolderMap: true}))
 	answer, err := protocol.ParseAnswer(response.Body.Bytes())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	index, err := protocol.NewHolderIndex(answer.HolderMap, attestation.MaxShardCount)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if actual := answer.HolderMap; len(index.Holders(0)) != 2 || len(actual) != 2 || !actual[0].Mirror.Verified || actual[1].Mirror.Verified {
 		t.Errorf("holderCount=%d serverCount=%d, expected one verified and one unverified holder of shard 0", len(index.Holders(0)), len(actual))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // lookUpFresh returns the answer to a lookup of path by a client at base.
@@ -50,9 +51,7 @@ func TestFreshnessCertificateReplacesTheCommitsOfItsHeader(t *testing.T) {
 		pages := manifest.PageSet{}
 		for _, encoded := range answer.Pages {
 			page, err := manifest.ParsePage(encoded)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			pages[page.Hash()] = page
 		}
 		if _, exists, err := (manifest.Tree{Root: verified.Checkpoint.Header.ManifestRoot, Source: pages}).Latest(path); err != nil || exists == (path == "absent") {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // buildHintedTree returns a tree of several leaves, whose first key depends on directory.
@@ -17,9 +18,7 @@ func buildHintedTree(t *testing.T, directory string) (_ manifest.Tree, path stri
 		entries[index] = manifest.Entry{Path: fmt.Sprintf("%s/%03d", directory, index), AddedEpoch: 1}
 	}
 	delta, err := manifest.Tree{}.Update(entries)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	pages := manifest.PageSet{}
 	for _, page := range delta.NewPages {
 		pages.Add(page)

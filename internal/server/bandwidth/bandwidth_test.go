@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func describeFile(class pacing.Class, sizeBytes int64) Response {
@@ -91,13 +92,9 @@ func TestRateIsTheLowerOfTheCapAndTheCurrentCertifiedRate(t *testing.T) {
 
 func TestMonthlyCapSurvivesACrashKeepsAReserveAndEndsWithTheMonth(t *testing.T) {
 	config := Config{BytesPerMonth: 1000, UsageFile: filepath.Join(t.TempDir(), "usage")}
-	if err := os.WriteFile(config.UsageFile, []byte("damaged"), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(config.UsageFile, []byte("damaged"), 0o600))
 	synctest.Test(t, func(t *testing.T) {
-		if err := sendResponse(t.Context(), New(config), describeFile(pacing.Plain, 900)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, sendResponse(t.Context(), New(config), describeFile(pacing.Plain, 900)))
 		time.Sleep(saveInterval)
 		synctest.Wait()
 		restarted := New(config)
@@ -133,9 +130,7 @@ func TestPostponedReadKeepsTheMonthlyCount(t *testing.T) {
 				data, err := os.ReadFile(name)
 				return data, cmp.Or(readError, err)
 			})
-			if err := month.charge(pacing.Plain, byteCount); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, month.charge(pacing.Plain, byteCount))
 			month.save()
 			return month
 		}

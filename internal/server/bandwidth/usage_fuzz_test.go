@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func FuzzUsageFile(f *testing.F) {
@@ -17,9 +18,7 @@ func FuzzUsageFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		synctest.Test(t, func(t *testing.T) {
 			config := Config{BytesPerMonth: 100, UsageFile: filepath.Join(t.TempDir(), "usage.json")}
-			if err := os.WriteFile(config.UsageFile, data, 0o600); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, os.WriteFile(config.UsageFile, data, 0o600))
 			if _, _, err := New(config).Admit(Response{Class: pacing.Reserved, SizeBytes: config.BytesPerMonth + 1, IsFile: true}); err == nil {
 				t.Errorf("usage file %q raised the cap above bytesPerMonth=%d", data, config.BytesPerMonth)
 			}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const minimalFile = `archive_file = "archive.json"
@@ -24,18 +26,14 @@ address = "[2001:db8::1]:8471"
 func loadText(t *testing.T, text string) (Config, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "config.toml")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return Load(path)
 }
 
 func TestLoadAcceptsWindowsText(t *testing.T) {
 	text := minimalFile + "[storage]\nquota = '1.5 tb'\n[cache]\nsize = 4096\n"
 	actual, err := loadText(t, "\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if actual.Public.URL != "https://mirror.example/archive" || !filepath.IsAbs(actual.KeyFile) ||
 		actual.Storage.Quota != 1_500_000_000_000 || actual.Cache.Size != 4096 || actual.Admin.Listen != Default().Admin.Listen {
 		t.Errorf("Load = %+v", actual)
@@ -79,13 +77,9 @@ func FuzzParse(f *testing.F) {
 
 func TestAddAdoptDirectoryKeepsComments(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "config.toml")
-	if err := os.WriteFile(path, []byte("# A comment.\n"+minimalFile), 0o644); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte("# A comment.\n"+minimalFile), 0o644))
 	for _, directory := range []string{"/srv/a", "/srv/it's", "/srv/a"} {
-		if err := AddAdoptDirectory(path, directory); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, AddAdoptDirectory(path, directory))
 	}
 	actual, err := Load(path)
 	text, _ := os.ReadFile(path)

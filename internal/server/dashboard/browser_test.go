@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testbrowser"
 )
 
@@ -64,9 +65,7 @@ func TestPagesWorkInABrowserWithoutScriptsOrOutsideRequests(t *testing.T) {
 			}
 			if *screenshotDirectory != "" {
 				path := filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d.png", page.name, width))
-				if err := os.WriteFile(path, testbrowser.Run(ctx, t, chromedp.FullScreenshot(100)), 0o644); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, os.WriteFile(path, testbrowser.Run(ctx, t, chromedp.FullScreenshot(100)), 0o644))
 			}
 		}
 	}

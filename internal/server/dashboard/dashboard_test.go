@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -130,9 +131,7 @@ func TestTheListOfMirrorsIsBoundedAndFiltered(t *testing.T) {
 
 func TestTheArchiveFileLoadsDespiteMalformedServerURLs(t *testing.T) {
 	f, path := newFixture(t, 9, 9), filepath.Join(t.TempDir(), "archive.json")
-	if err := os.WriteFile(path, []byte(f.fetchPage(t, pathPrefix+"/archive.json", http.StatusOK)), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(f.fetchPage(t, pathPrefix+"/archive.json", http.StatusOK)), 0o600))
 	if actual, err := trustfile.Load(path); err != nil || actual.ArchiveID != f.status.ArchiveID || len(actual.ServerURLs) != 1 {
 		t.Errorf("Load = %v with %q, %v", actual.ArchiveID, actual.ServerURLs, err)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testbrowser"
 )
 
@@ -160,17 +161,13 @@ func TestPagesWorkInABrowserAndKeepTextAsText(t *testing.T) {
 				}
 			}
 			if *screenshotDirectory != "" {
-				if err := os.WriteFile(filepath.Join(*screenshotDirectory, fmt.Sprintf("%d-%d.png", index, width)), testbrowser.Run(ctx, t, chromedp.FullScreenshot(100)), 0o644); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, os.WriteFile(filepath.Join(*screenshotDirectory, fmt.Sprintf("%d-%d.png", index, width)), testbrowser.Run(ctx, t, chromedp.FullScreenshot(100)), 0o644))
 			}
 		}
 	}
 	readLinkedData := func() (node map[string]any) {
 		text := testbrowser.Run(ctx, t, chromedp.Evaluate[string](`document.querySelector('script[type="application/ld+json"]').text`))
-		if err := json.Unmarshal([]byte(text), &node); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, json.Unmarshal([]byte(text), &node))
 		return node
 	}
 	if node := readLinkedData(); node["name"] != hostileText || node["url"] != publicURL+hostileRoute {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestLogOutlastsAFailingDiskAndARestart(t *testing.T) {
@@ -39,9 +40,7 @@ func TestLogOutlastsAFailingDiskAndARestart(t *testing.T) {
 			response := httptest.NewRecorder()
 			recorder.ServeHTTP(response, httptest.NewRequest(http.MethodGet, history.Route+"?since=0", nil))
 			log, err := history.ParseLog(response.Body.Bytes())
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			return log
 		}
 		first := runRecorder(-1, func() {

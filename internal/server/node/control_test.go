@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestControlRoutesNeedTheTokenOfThisServer(t *testing.T) {
@@ -23,9 +24,7 @@ func TestControlRoutesNeedTheTokenOfThisServer(t *testing.T) {
 	fetchNonce := func(routes *http.ServeMux) (nonce string) {
 		response := httptest.NewRecorder()
 		routes.ServeHTTP(response, httptest.NewRequest(http.MethodGet, ControlNonceRoute, nil))
-		if err := json.Unmarshal(response.Body.Bytes(), &nonce); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, json.Unmarshal(response.Body.Bytes(), &nonce))
 		return nonce
 	}
 	earlierProcess := http.NewServeMux()

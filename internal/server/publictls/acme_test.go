@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/caddyserver/certmagic"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const (
@@ -93,9 +95,7 @@ func (f *acmeFixture) restartProcess() {
 
 func (f *acmeFixture) writeFile(name string, data []byte) {
 	f.t.Helper()
-	if err := f.Storage.Store(f.t.Context(), name, data); err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, f.Storage.Store(f.t.Context(), name, data))
 }
 
 // requireSerialNumber checks the certificate that a handshake gets after delay.
@@ -104,9 +104,7 @@ func (f *acmeFixture) requireSerialNumber(delay time.Duration, expected int64) {
 	time.Sleep(delay)
 	connection, _ := net.Pipe()
 	certificate, err := f.source.TLS.GetCertificate(&tls.ClientHelloInfo{ServerName: testHostname, Conn: connection})
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	if actual := certificate.Leaf.SerialNumber.Int64(); actual != expected {
 		f.t.Fatalf("serial number = %d, expected %d", actual, expected)
 	}
@@ -159,14 +157,10 @@ func TestACMERenewalIsRetriedAfterAWriteError(t *testing.T) {
 
 func TestACMECertificateSurvivesACrashOrIsReplacedIfDamaged(t *testing.T) {
 	otherKey, err := certmagic.PEMEncodePrivateKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	runWithCertificate(t, "crash after storing the key", false, func(f *acmeFixture) {
 		for range 2 {
-			if err := f.source.acme.config.Storage.Store(f.t.Context(), testFilePrefix+".key", otherKey); err != nil {
-				f.t.Fatal(err)
-			}
+			require.NoError(f.t, f.source.acme.config.Storage.Store(f.t.Context(), testFilePrefix+".key", otherKey))
 			f.restartProcess()
 			f.requireSerialNumber(0, 1)
 		}
@@ -202,9 +196,7 @@ func TestDamagedACMEAccountIsReportedAsAbsent(t *testing.T) {
 func TestTruncatedACMEChainIsReplaced(t *testing.T) {
 	runWithCertificate(t, "intermediate", false, func(f *acmeFixture) {
 		leaf, err := f.Load(f.t.Context(), testFilePrefix+".crt")
-		if err != nil {
-			f.t.Fatal(err)
-		}
+		require.NoError(f.t, err)
 		f.writeFile(testFilePrefix+".crt", append(leaf, leaf[:len(leaf)/2]...))
 		f.restartProcess()
 		f.requireSerialNumber(0, 2)
@@ -213,9 +205,7 @@ func TestTruncatedACMEChainIsReplaced(t *testing.T) {
 
 func TestDefaultACMEAccountIsListedOnlyIfIntact(t *testing.T) {
 	key, err := certmagic.PEMEncodePrivateKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	runWithCertificate(t, "default", false, func(f *acmeFixture) {
 		f.writeFile("acme/mock/users/default/default.key", key)
 		for expectedCount, registration := range []string{"", "{}"} {

@@ -8,15 +8,15 @@ import (
 	"fmt"
 	"math/big"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // storeIssuedChain replaces the fixture's certificate with a chain for the same key, whose leaf has serialNumber.
 func (f *acmeFixture) storeIssuedChain(serialNumber int64, isSignatureDamaged bool) {
 	f.t.Helper()
 	requireSuccess := func(err error) {
-		if err != nil {
-			f.t.Fatal(err)
-		}
+		require.NoError(f.t, err)
 	}
 	stored, err := f.Load(f.t.Context(), testFilePrefix+".crt")
 	requireSuccess(err)

@@ -12,21 +12,19 @@ import (
 
 	"github.com/maxmind/mmdbwriter"
 	"github.com/maxmind/mmdbwriter/mmdbtype"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func writeFile(t *testing.T, text string) string {
 	path := filepath.Join(t.TempDir(), "file")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return path
 }
 
 func writeDatabase(t *testing.T) string {
 	tree, err := mmdbwriter.New(mmdbwriter.Options{DatabaseType: "GeoLite2-Country", IncludeReservedNetworks: true})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for prefix, country := range map[string]string{"192.0.2.0/24": "JP", "2001:db8::/32": "TR"} {
 		_, network, parseError := net.ParseCIDR(prefix)
 		err = errors.Join(err, parseError, tree.Insert(network, mmdbtype.Map{
@@ -36,18 +34,14 @@ func writeDatabase(t *testing.T) string {
 	}
 	var data bytes.Buffer
 	_, writeError := tree.WriteTo(&data)
-	if err := errors.Join(err, writeError); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(err, writeError))
 	return writeFile(t, data.String())
 }
 
 func TestTheMostSpecificRuleNamesTheRegion(t *testing.T) {
 	rules := "\ufeff# rules\r\n\r\n192.0.2.0/28 oc # campus\r\n192.0.2.1/25\tus\r\ncountry:tr eu\r\ncontinent:AS asia\r\n2001:DB8:1::/48 us"
 	regions, err := LoadRegionMap(writeFile(t, rules), writeDatabase(t), "default")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for address, expected := range map[string]string{
 		"192.0.2.1": "oc", "192.0.2.100": "us", "192.0.2.200": "asia", "2001:db8::1": "eu", "2001:db8:1::1": "us", "198.51.100.1": "default",
 	} {

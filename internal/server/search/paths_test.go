@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // changePaths returns s after changes, which maps a path to its size, or to -1 for a deletion.
@@ -29,9 +30,7 @@ func changePaths(s *Snapshot, changes map[string]int64) *Snapshot {
 // findAllPaths follows every page.
 func findAllPaths(t *testing.T, s *Snapshot, text, directory string, deadline time.Time) (matches []PathMatch, pageCount int) {
 	query, err := ParseQuery(text)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for from := ""; pageCount == 0 || from != ""; pageCount++ {
 		page := s.FindPaths(query, directory, from, 100, deadline)
 		matches, from = append(matches, page.Matches...), page.NextFrom

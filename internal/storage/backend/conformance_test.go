@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // fixture is an empty backend. crash, if set, returns it as a power loss would leave it.
@@ -29,7 +30,7 @@ func runConformanceTest(t *testing.T, test func(t *testing.T, disk fixture)) {
 	t.Run("removable", func(t *testing.T) {
 		path := t.TempDir()
 		disk := backend.NewRemovable(backend.OS, path, []byte("marker"), time.Minute)
-		requireError(t, disk.Mark(nil, false), nil)
+		require.ErrorIs(t, disk.Mark(nil, false), nil)
 		test(t, fixture{Backend: disk, unmount: func() error { return errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o755)) }}) // The mount point stays.
 	})
 	t.Run("memory", func(t *testing.T) {
@@ -40,13 +41,6 @@ func runConformanceTest(t *testing.T, test func(t *testing.T, disk fixture)) {
 			crash:   func() backend.Backend { return backend.NewDirectory(memory.Crash(0, 0), objectstoretest.Directory) },
 		})
 	})
-}
-
-func requireError(t *testing.T, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("err=%v, expected %v", actual, expected)
-	}
 }
 
 func writeFile(writer backend.Writer, open func(string) (backend.File, error), name, text string) error {
@@ -75,7 +69,7 @@ func requireText(t *testing.T, file backend.File, expected string) {
 func openFile(t *testing.T, disk backend.Backend, name string) backend.File {
 	t.Helper()
 	file, err := disk.Open(name)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	return file
 }
 
@@ -87,39 +81,39 @@ func TestAbsentNamesAreNotFoundAndAbsentDirectoriesEmpty(t *testing.T) {
 		_, statErr := disk.Stat("a/b")
 		_, lstatErr := disk.Lstat("a/b")
 		for _, err := range []error{openErr, statErr, lstatErr, disk.Remove("a/b")} {
-			requireError(t, err, fs.ErrNotExist)
+			require.ErrorIs(t, err, fs.ErrNotExist)
 		}
-		requireError(t, writeFile(writer, writer.Overwrite, "a/b", ""), fs.ErrNotExist)
+		require.ErrorIs(t, writeFile(writer, writer.Overwrite, "a/b", ""), fs.ErrNotExist)
 		if names, err := disk.List("a"); len(names) > 0 || err != nil {
 			t.Errorf("names=%v err=%v, expected neither", names, err)
 		}
 		if space, err := disk.MeasureSpace(); err != nil || space.AvailableBytes <= 0 || space.TotalBytes < space.AvailableBytes {
 			t.Errorf("space=%+v err=%v, expected available bytes within the total", space, err)
 		}
-		requireError(t, disk.CheckMounted(), nil)
+		require.ErrorIs(t, disk.CheckMounted(), nil)
 	})
 }
 
 func TestOpenFileOutlastsItsReplacementAndRemoval(t *testing.T) {
 	runConformanceTest(t, func(t *testing.T, disk fixture) {
-		requireError(t, errors.Join(saveFile(disk, "a/b/c", "old"), saveFile(disk, "d/e", "new")), nil)
+		require.ErrorIs(t, errors.Join(saveFile(disk, "a/b/c", "old"), saveFile(disk, "d/e", "new")), nil)
 		replaced := openFile(t, disk, "a/b/c")
-		requireError(t, disk.Rename("d/e", "a/b/c"), nil)
+		require.ErrorIs(t, disk.Rename("d/e", "a/b/c"), nil)
 		removed := openFile(t, disk, "a/b/c")
-		requireError(t, disk.Remove("a/b/c"), nil)
+		require.ErrorIs(t, disk.Remove("a/b/c"), nil)
 		requireText(t, replaced, "old")
 		requireText(t, removed, "new")
 		_, err := disk.Stat("d/e")
-		requireError(t, err, fs.ErrNotExist)
+		require.ErrorIs(t, err, fs.ErrNotExist)
 	})
 }
 
 func TestCreateTruncatesAndOverwriteDoesNot(t *testing.T) {
 	runConformanceTest(t, func(t *testing.T, disk fixture) {
-		requireError(t, errors.Join(saveFile(disk, "a", "longer"), saveFile(disk, "a", "1234")), nil)
+		require.ErrorIs(t, errors.Join(saveFile(disk, "a", "longer"), saveFile(disk, "a", "1234")), nil)
 		writer := disk.NewWriter()
 		defer writer.Close()
-		requireError(t, errors.Join(writeFile(writer, writer.Overwrite, "a", "x"), writer.Sync(nil)), nil)
+		require.ErrorIs(t, errors.Join(writeFile(writer, writer.Overwrite, "a", "x"), writer.Sync(nil)), nil)
 		requireText(t, openFile(t, disk, "a"), "x234")
 	})
 }
@@ -131,13 +125,13 @@ func TestSyncedFilesAndNamesSurviveACrash(t *testing.T) {
 			defer writer.Close()
 			for index := range names {
 				names[index] = fmt.Sprint("final/directory/", index)
-				requireError(t, writeFile(writer, writer.Create, fmt.Sprint("temporary/", index), names[index]), nil)
+				require.ErrorIs(t, writeFile(writer, writer.Create, fmt.Sprint("temporary/", index), names[index]), nil)
 			}
-			requireError(t, writer.Sync(nil), nil)
+			require.ErrorIs(t, writer.Sync(nil), nil)
 			for index, name := range names {
-				requireError(t, disk.Rename(fmt.Sprint("temporary/", index), name), nil)
+				require.ErrorIs(t, disk.Rename(fmt.Sprint("temporary/", index), name), nil)
 			}
-			requireError(t, writer.Sync(names), nil)
+			require.ErrorIs(t, writer.Sync(names), nil)
 			if disk.crash != nil {
 				disk.Backend = disk.crash()
 			}
@@ -153,11 +147,11 @@ func TestSyncedFilesAndNamesSurviveACrash(t *testing.T) {
 
 func TestUnmountedDiskIsNeitherEmptyNorWritten(t *testing.T) {
 	runConformanceTest(t, func(t *testing.T, disk fixture) {
-		requireError(t, errors.Join(saveFile(disk, "a/b", ""), disk.unmount()), nil)
+		require.ErrorIs(t, errors.Join(saveFile(disk, "a/b", ""), disk.unmount()), nil)
 		_, listErr := disk.List("a")
 		_, spaceErr := disk.MeasureSpace()
 		for _, err := range []error{listErr, spaceErr, saveFile(disk, "a/b", ""), disk.Rename("a/b", "c/d"), disk.CheckMounted()} {
-			requireError(t, err, backend.ErrUnmounted)
+			require.ErrorIs(t, err, backend.ErrUnmounted)
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestOneFetchOutlivesItsFirstReaderAndStreamsToTheOthers(t *testing.T) {
@@ -83,9 +84,7 @@ func TestDamagedFileIsNeverReadAndIsFetchedAgain(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, object := newTestCache(t, Config{CapacityBytes: 8 << 20}), newTestObject(0, 100_000)
 				readObject(t, c, object)
-				if err := damageFile(listFiles(c)[0]); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, damageFile(listFiles(c)[0]))
 				reader, err := c.Open(object.Object, 0, nil)
 				if err == nil {
 					err = readPiece(t, reader, object)
@@ -96,9 +95,7 @@ func TestDamagedFileIsNeverReadAndIsFetchedAgain(t *testing.T) {
 				}
 				readObject(t, c, object)
 
-				if err := damageFile(listFiles(c)[0]); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, damageFile(listFiles(c)[0]))
 				time.Sleep(checkInterval)
 				reader = openPiece(t, c, object, 0, object.fetchPiece)
 				defer reader.Close()
@@ -134,9 +131,7 @@ func TestNewDeletesOnlyLeftoverPieces(t *testing.T) {
 	earlier := newTestCache(t, Config{CapacityBytes: 8 << 20})
 	readObject(t, earlier, newTestObject(0, 10))
 	expected := []string{filepath.Join(earlier.config.Directory, "notes.txt")}
-	if err := os.WriteFile(expected[0], nil, 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(expected[0], nil, 0o600))
 	if actual := listFiles(New(earlier.config)); !slices.Equal(actual, expected) {
 		t.Errorf("files=%q, expected %q", actual, expected)
 	}

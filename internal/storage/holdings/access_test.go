@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // refusingFileSystem reports that directory is not writable. It refuses a file there only while isRefusing.
@@ -37,11 +38,11 @@ func TestServerIsFullWhileAnObjectDirectoryRefusesWrites(t *testing.T) {
 	disk.isRefusing.Store(true)
 	h.config.FileSystem = disk
 	h.start()
-	waitUntil(t, "the server is full", h.IsFull)
-	requireError(t, h.GetAccessError(), fs.ErrPermission)
-	requireEqual(t, "coveredCount", h.countCovered(object), 1)
+	require.WaitUntil(t, waitTimeout, "the server is full", h.IsFull)
+	require.ErrorIs(t, h.GetAccessError(), fs.ErrPermission)
+	require.Equal(t, "coveredCount", h.countCovered(object), 1)
 	disk.isRefusing.Store(false)
-	waitUntil(t, "the server is not full", func() bool { return !h.IsFull() })
+	require.WaitUntil(t, waitTimeout, "the server is not full", func() bool { return !h.IsFull() })
 	h.stop()
-	requireEqual(t, "fileCount", h.countFiles("objects"), 1)
+	require.Equal(t, "fileCount", h.countFiles("objects"), 1)
 }

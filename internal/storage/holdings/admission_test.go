@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestOnlyAnAuthenticatedUploadReportsItsAdmission(t *testing.T) {
@@ -18,6 +19,6 @@ func TestOnlyAnAuthenticatedUploadReportsItsAdmission(t *testing.T) {
 		isAdmitted := false
 		ctx := inbound.WithAdmissionHook(t.Context(), func() { isAdmitted = true })
 		h.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, protocol.UploadRoute, bytes.NewReader(h.encodeUpload(key, offer, 0))))
-		requireEqual(t, "isAdmitted", isAdmitted, expected)
+		require.Equal(t, "isAdmitted", isAdmitted, expected)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // readlinkFailingFileSystem fails each Readlink.
@@ -25,14 +26,14 @@ func TestFailedReadlinkChangesNoLinkFlag(t *testing.T) {
 	own := h.publish(20, 100)
 	h.config.FileSystem = readlinkFailingFileSystem{backend.OS}
 	h.open()
-	requireError(t, h.Scrub(t.Context()), nil)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
 	var expected []uint32
 	for _, object := range objects {
 		expected = append(expected, h.getShard(object))
 	}
 	for _, object := range slices.Concat(objects, own) {
 		shard := h.getShard(object)
-		requireEqual(t, "isLinked", h.ShardFlags().Linked.Contains(shard), slices.Contains(expected, shard))
+		require.Equal(t, "isLinked", h.ShardFlags().Linked.Contains(shard), slices.Contains(expected, shard))
 	}
 }
 
@@ -40,10 +41,10 @@ func TestFailedReadlinkFailsTheRemovalOfADirectory(t *testing.T) {
 	h, _, _ := newAdoptingHarness(t)
 	h.config.AdoptDirectories, h.config.FileSystem = nil, readlinkFailingFileSystem{backend.OS}
 	h.open()
-	requireError(t, h.Adopt(t.Context()), syscall.EIO)
+	require.ErrorIs(t, h.Adopt(t.Context()), syscall.EIO)
 	h.config.FileSystem = nil
 	h.start()
-	waitUntil(t, "the links are removed", func() bool { return h.countFiles("objects") == 0 })
+	require.WaitUntil(t, waitTimeout, "the links are removed", func() bool { return h.countFiles("objects") == 0 })
 }
 
 // The objects are a live file, an upload, a file with another modification time, and an unrelated file.
@@ -54,27 +55,27 @@ func TestRestoredLinkOfAnUnrelatedFileBecomesALinkAgain(t *testing.T) {
 	h.certify(objects[0])
 	h.config.AdoptDirectories, h.config.Ready = []string{root}, ready
 	h.open()
-	requireError(t, h.Adopt(t.Context()), nil)
+	require.ErrorIs(t, h.Adopt(t.Context()), nil)
 	h.upload(objects[1])
 	for index, object := range objects {
 		info, err := os.Stat(filepath.Join(root, strconv.Itoa(index)))
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		path, modifiedAt := h.formatPath("objects", object), info.ModTime().Truncate(time.Second)
 		if index == 2 {
 			modifiedAt = modifiedAt.Add(time.Hour)
 		}
-		requireError(t, errors.Join(os.Remove(path), os.WriteFile(path, h.contents[object.ID], 0o644), os.Chtimes(path, time.Time{}, modifiedAt)), nil)
+		require.ErrorIs(t, errors.Join(os.Remove(path), os.WriteFile(path, h.contents[object.ID], 0o644), os.Chtimes(path, time.Time{}, modifiedAt)), nil)
 	}
 	requireLinks := func(expected [4]bool) {
 		t.Helper()
-		requireError(t, errors.Join(h.Adopt(t.Context()), h.Adopt(t.Context())), nil)
+		require.ErrorIs(t, errors.Join(h.Adopt(t.Context()), h.Adopt(t.Context())), nil)
 		var actual [4]bool
 		for index, object := range objects {
 			info, err := os.Lstat(h.formatPath("objects", object))
-			requireError(t, err, nil)
+			require.ErrorIs(t, err, nil)
 			actual[index] = info.Mode()&fs.ModeSymlink != 0
 		}
-		requireEqual(t, "links", actual, expected)
+		require.Equal(t, "links", actual, expected)
 	}
 	requireLinks([4]bool{})
 	close(ready)
@@ -91,11 +92,11 @@ func TestMovedTreeKeepsEveryLinkWhateverItsName(t *testing.T) {
 			h.config.AdoptDirectories = []string{directory}
 			h.open()
 			h.isStored(objects[0]) // It caches the descriptor of the former target.
-			requireError(t, h.Adopt(t.Context()), nil)
+			require.ErrorIs(t, h.Adopt(t.Context()), nil)
 			for _, object := range objects {
-				requireEqual(t, "isStored in "+directory, h.isStored(object), true)
+				require.Equal(t, "isStored in "+directory, h.isStored(object), true)
 			}
-			requireEqual(t, "treeCount", h.countFiles("trees"), 1)
+			require.Equal(t, "treeCount", h.countFiles("trees"), 1)
 		}
 	}
 }

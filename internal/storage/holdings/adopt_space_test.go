@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // limitedFileSystem has totalInodeCount inodes and 4 KiB for each, of which only links use any.
@@ -58,15 +59,15 @@ func (f *limitedFileSystem) DiskSpace(string) (availableBytes, totalBytes int64,
 
 // writeAdoptedFiles makes directory hold objects.
 func (h *harness) writeAdoptedFiles(directory string, objects []content.Object) {
-	requireError(h.t, os.MkdirAll(directory, 0o755), nil)
+	require.ErrorIs(h.t, os.MkdirAll(directory, 0o755), nil)
 	for index, object := range objects {
-		requireError(h.t, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), h.contents[object.ID], 0o644), nil)
+		require.ErrorIs(h.t, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), h.contents[object.ID], 0o644), nil)
 	}
 }
 
 func (h *harness) countFiles(kind string) int {
 	paths, err := filepath.Glob(filepath.Join(h.config.DataDirectory, kind, "*", "*"))
-	requireError(h.t, err, nil)
+	require.ErrorIs(h.t, err, nil)
 	return len(paths)
 }
 
@@ -102,13 +103,13 @@ func TestAdoptedTreesKeepTheReserveAndContinueOnALargerVolume(t *testing.T) {
 	h.config.AdoptDirectories = []string{root}
 	h.config.FileSystem = fixedVolume{backend.OS, h.config.DataDirectory, 4 * objectstore.Footprint(0)}
 	h.open()
-	requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
-	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(0))
-	requireEqual(t, "linkCount", h.countFiles("objects"), 3)
+	require.ErrorIs(t, h.Adopt(t.Context()), objectstore.ErrFull)
+	require.Equal(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(0))
+	require.Equal(t, "linkCount", h.countFiles("objects"), 3)
 	h.config.FileSystem = nil
 	h.open()
-	requireError(t, h.Adopt(t.Context()), nil)
-	requireEqual(t, "linkCount on a larger volume", h.countFiles("objects"), len(objects))
+	require.ErrorIs(t, h.Adopt(t.Context()), nil)
+	require.Equal(t, "linkCount on a larger volume", h.countFiles("objects"), len(objects))
 }
 
 func TestChangedTimesAndPathsKeepTheirLinksAtTheReserve(t *testing.T) {
@@ -118,23 +119,23 @@ func TestChangedTimesAndPathsKeepTheirLinksAtTheReserve(t *testing.T) {
 	h.writeAdoptedFiles(directory, objects)
 	h.config.AdoptDirectories = []string{root}
 	h.open()
-	requireError(t, h.Adopt(t.Context()), nil)
+	require.ErrorIs(t, h.Adopt(t.Context()), nil)
 	h.config.FileSystem = &measuredVolume{backend.OS, 1 << 20}
 	h.open()
 	for index := range objects {
-		requireError(t, os.Chtimes(filepath.Join(directory, fmt.Sprint(index)), time.Time{}, time.Now().Add(time.Hour)), nil)
+		require.ErrorIs(t, os.Chtimes(filepath.Join(directory, fmt.Sprint(index)), time.Time{}, time.Now().Add(time.Hour)), nil)
 	}
-	requireError(t, h.Adopt(t.Context()), nil)
+	require.ErrorIs(t, h.Adopt(t.Context()), nil)
 	for _, name := range []string{"1", "3"} {
-		requireError(t, os.Rename(directory, filepath.Join(root, name)), nil)
+		require.ErrorIs(t, os.Rename(directory, filepath.Join(root, name)), nil)
 		directory = filepath.Join(root, name)
-		requireError(t, h.Adopt(t.Context()), nil)
-		requireEqual(t, "linkCount and treeCount in "+name, [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{5, 3})
+		require.ErrorIs(t, h.Adopt(t.Context()), nil)
+		require.Equal(t, "linkCount and treeCount in "+name, [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{5, 3})
 	}
-	requireError(t, os.Remove(filepath.Join(directory, "4")), nil)
+	require.ErrorIs(t, os.Remove(filepath.Join(directory, "4")), nil)
 	h.writeAdoptedFiles(filepath.Join(root, "4"), append(h.newObjects(1, largeSize), h.newObjects(2, 100)...))
-	requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
-	requireEqual(t, "linkCount and treeCount with new files", [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{5, 3})
+	require.ErrorIs(t, h.Adopt(t.Context()), objectstore.ErrFull)
+	require.Equal(t, "linkCount and treeCount with new files", [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{5, 3})
 }
 
 func TestMovedFilesPrecedeUnrelatedOnesAtTheReserve(t *testing.T) {
@@ -143,20 +144,20 @@ func TestMovedFilesPrecedeUnrelatedOnesAtTheReserve(t *testing.T) {
 	h.writeAdoptedFiles(directory, objects)
 	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, volume
 	h.open()
-	requireError(t, h.Adopt(t.Context()), nil)
+	require.ErrorIs(t, h.Adopt(t.Context()), nil)
 	volume.availableBytes = 40 << 20
 	h.writeAdoptedFiles(filepath.Join(root, "0"), h.newObjects(2, 200))
 	h.writeAdoptedFiles(filepath.Join(root, "3"), h.newObjects(2, 300))
 	for _, name := range []string{"1", "4"} {
-		requireError(t, os.Rename(directory, filepath.Join(root, name)), nil)
+		require.ErrorIs(t, os.Rename(directory, filepath.Join(root, name)), nil)
 		directory = filepath.Join(root, name)
-		requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
-		requireError(t, os.Chtimes(filepath.Join(directory, "3"), time.Time{}, time.Now().Add(time.Hour)), nil)
-		requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
-		requireEqual(t, "linkCount in "+name, h.countFiles("objects"), len(objects))
+		require.ErrorIs(t, h.Adopt(t.Context()), objectstore.ErrFull)
+		require.ErrorIs(t, os.Chtimes(filepath.Join(directory, "3"), time.Time{}, time.Now().Add(time.Hour)), nil)
+		require.ErrorIs(t, h.Adopt(t.Context()), objectstore.ErrFull)
+		require.Equal(t, "linkCount in "+name, h.countFiles("objects"), len(objects))
 		for _, object := range objects {
 			_, err := os.Stat(objectstore.FormatObjectPath(h.config.DataDirectory, object.ID))
-			requireError(t, err, nil)
+			require.ErrorIs(t, err, nil)
 		}
 	}
 }
@@ -178,12 +179,12 @@ func TestReturnedTreeReusesItsSpaceDownToHalfOfTheReserve(t *testing.T) {
 		h.writeAdoptedFiles(root, objects)
 		h.config.AdoptDirectories, h.config.FileSystem = []string{root}, volume
 		h.open()
-		requireError(t, h.Adopt(t.Context()), nil)
+		require.ErrorIs(t, h.Adopt(t.Context()), nil)
 		volume.availableBytes = availableBytes
-		requireError(t, errors.Join(os.RemoveAll(root), os.Mkdir(root, 0o755), h.Adopt(t.Context())), nil)
+		require.ErrorIs(t, errors.Join(os.RemoveAll(root), os.Mkdir(root, 0o755), h.Adopt(t.Context())), nil)
 		h.writeAdoptedFiles(root, append(objects, h.newObjects(1, 100)...))
-		requireError(t, h.Adopt(t.Context()), objectstore.ErrFull)
-		requireEqual(t, "linkCount", h.countFiles("objects"), expected)
+		require.ErrorIs(t, h.Adopt(t.Context()), objectstore.ErrFull)
+		require.Equal(t, "linkCount", h.countFiles("objects"), expected)
 	}
 }
 
@@ -194,12 +195,12 @@ func TestKnownIssueDownloadsTakeTheSpaceOfAnAbsentTree(t *testing.T) {
 	h.writeAdoptedFiles(root, objects)
 	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, volume
 	h.open()
-	requireError(t, h.Adopt(t.Context()), nil)
-	requireError(t, errors.Join(os.RemoveAll(root), os.Mkdir(root, 0o755), h.Adopt(t.Context())), nil)
+	require.ErrorIs(t, h.Adopt(t.Context()), nil)
+	require.ErrorIs(t, errors.Join(os.RemoveAll(root), os.Mkdir(root, 0o755), h.Adopt(t.Context())), nil)
 	volume.availableBytes /= 20
 	h.writeAdoptedFiles(root, objects)
 	if err := h.Adopt(t.Context()); !errors.Is(err, objectstore.ErrFull) {
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 	}
 	linkCount := h.countFiles("objects")
 	knownissue.ExpectFailure(t, linkCount == len(objects), "the returned tree has linkCount=%d, expected %d", linkCount, len(objects))
@@ -225,8 +226,8 @@ func TestCacheYieldsItsInodesToAdoption(t *testing.T) {
 	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, disk
 	h.open()
 	h.SetCache(&inodeCache{disk, disk.linkCount.Add(totalInodeCount - 3)})
-	requireError(t, h.Adopt(t.Context()), nil)
-	requireEqual(t, "linkCount", h.countFiles("objects"), 5)
+	require.ErrorIs(t, h.Adopt(t.Context()), nil)
+	require.Equal(t, "linkCount", h.countFiles("objects"), 5)
 }
 
 func TestQuotaDoesNotLimitAdoption(t *testing.T) {
@@ -235,8 +236,8 @@ func TestQuotaDoesNotLimitAdoption(t *testing.T) {
 	h.writeAdoptedFiles(root, objects)
 	h.config.AdoptDirectories, h.config.QuotaBytes = []string{root}, 2*objectstore.Footprint(0)
 	h.open()
-	requireError(t, h.Adopt(t.Context()), nil)
-	requireEqual(t, "linkCount", h.countFiles("objects"), len(objects))
+	require.ErrorIs(t, h.Adopt(t.Context()), nil)
+	require.Equal(t, "linkCount", h.countFiles("objects"), len(objects))
 }
 
 func TestRemovedDirectoryLosesItsLinksOnAFullVolume(t *testing.T) {
@@ -244,14 +245,14 @@ func TestRemovedDirectoryLosesItsLinksOnAFullVolume(t *testing.T) {
 	h.writeAdoptedFiles(root, h.newObjects(2, 100))
 	h.config.AdoptDirectories, h.config.FileSystem = []string{root}, disk
 	h.open()
-	requireError(t, h.Adopt(t.Context()), nil)
+	require.ErrorIs(t, h.Adopt(t.Context()), nil)
 	h.config.AdoptDirectories = nil
 	disk.isExhausted.Store(true)
 	h.start()
-	waitUntil(t, "the links are removed", func() bool { return h.countFiles("objects") == 0 })
-	waitUntil(t, "the walk has failed", func() bool { return h.GetAdoptResult().Error != "" })
+	require.WaitUntil(t, waitTimeout, "the links are removed", func() bool { return h.countFiles("objects") == 0 })
+	require.WaitUntil(t, waitTimeout, "the walk has failed", func() bool { return h.GetAdoptResult().Error != "" })
 	disk.isExhausted.Store(false)
-	waitUntil(t, "the walk is repeated", func() bool { return h.GetAdoptResult().Error == "" })
+	require.WaitUntil(t, waitTimeout, "the walk is repeated", func() bool { return h.GetAdoptResult().Error == "" })
 }
 
 func TestDuplicateOfAWithdrawnFileGetsATree(t *testing.T) {
@@ -261,8 +262,8 @@ func TestDuplicateOfAWithdrawnFileGetsATree(t *testing.T) {
 	h.writeAdoptedFiles(filepath.Join(root, "2"), objects)
 	h.config.AdoptDirectories = []string{root}
 	h.open()
-	requireError(t, errors.Join(h.Adopt(t.Context()), os.RemoveAll(filepath.Join(root, "1")), h.Adopt(t.Context())), nil)
-	requireEqual(t, "linkCount and treeCount", [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{1, 1})
+	require.ErrorIs(t, errors.Join(h.Adopt(t.Context()), os.RemoveAll(filepath.Join(root, "1")), h.Adopt(t.Context())), nil)
+	require.Equal(t, "linkCount and treeCount", [2]int{h.countFiles("objects"), h.countFiles("trees")}, [2]int{1, 1})
 }
 
 func TestEveryAbsentTreeIsRebuilt(t *testing.T) {
@@ -274,9 +275,9 @@ func TestEveryAbsentTreeIsRebuilt(t *testing.T) {
 			h := newHarness(t).start()
 			objects := h.publish(5, largeSize)
 			time.Sleep(100 * time.Millisecond) // The checks of the first start end.
-			requireError(t, os.RemoveAll(filepath.Join(h.config.DataDirectory, "trees")), nil)
+			require.ErrorIs(t, os.RemoveAll(filepath.Join(h.config.DataDirectory, "trees")), nil)
 			trigger(h, objects[0].ID)
-			waitUntil(t, "every object has a tree", func() bool { return h.countFiles("trees") == len(objects) })
+			require.WaitUntil(t, waitTimeout, "every object has a tree", func() bool { return h.countFiles("trees") == len(objects) })
 		})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var scaleFileCount = flag.Int("files", 50_000, "the number of files of BenchmarkScale")
@@ -41,7 +42,7 @@ func BenchmarkScale(b *testing.B) {
 			object := content.DescribeBytes(data)
 			h.contents[object.ID], last = data, append(last, object)
 		}
-		requireError(b, h.Store(b.Context(), slices.Values(last), h.openContents), nil)
+		require.ErrorIs(b, h.Store(b.Context(), slices.Values(last), h.openContents), nil)
 		files := map[string][]byte{}
 		for _, data := range h.contents {
 			files["file/"+hex.EncodeToString(data)] = data
@@ -50,7 +51,7 @@ func BenchmarkScale(b *testing.B) {
 	}
 	h.waitForCoverage(true, last...)
 	start := time.Now()
-	requireError(b, h.Scrub(b.Context()), nil)
+	require.ErrorIs(b, h.Scrub(b.Context()), nil)
 	scrubRate := float64(*scaleFileCount) / time.Since(start).Seconds()
 	h.stop()
 	h.Service, h.stop = nil, func() {}
@@ -60,7 +61,7 @@ func BenchmarkScale(b *testing.B) {
 	}
 	b.ReportMetric(measureHeapBytes()-heapBytes, "heap-bytes")
 	b.ReportMetric(scrubRate, "scrubbed-files/s")
-	requireEqual(b, "covered", h.countCovered(last...), len(last))
+	require.Equal(b, "covered", h.countCovered(last...), len(last))
 }
 
 type zeroReader struct{}
@@ -74,16 +75,16 @@ func (zeroReader) Read(buffer []byte) (int, error) {
 func BenchmarkHugeObject(b *testing.B) {
 	const size = 5_000_000_000
 	object, err := content.Describe(io.LimitReader(zeroReader{}, size))
-	requireError(b, err, nil)
+	require.ErrorIs(b, err, nil)
 	h := newHarness(b)
 	h.open()
 	b.SetBytes(size)
 	b.ReportAllocs()
 	for b.Loop() {
-		requireError(b, h.Store(b.Context(), slices.Values([]content.Object{object}), func(content.Object) (io.ReadCloser, error) {
+		require.ErrorIs(b, h.Store(b.Context(), slices.Values([]content.Object{object}), func(content.Object) (io.ReadCloser, error) {
 			return io.NopCloser(zeroReader{}), nil
 		}), nil)
 	}
 	_, err = h.ProveChunk(object, content.ChunkCount(size)-1)
-	requireError(b, err, nil)
+	require.ErrorIs(b, err, nil)
 }

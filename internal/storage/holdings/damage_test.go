@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // flipByte changes one byte in place. The file never has another size, as with real bit rot.
@@ -43,17 +44,17 @@ func TestDamageIsRetractedBeforeProveChunkReturns(t *testing.T) {
 			intact := h.publish(5, 100)
 			for _, object := range objects {
 				changes := h.Changes()
-				requireError(t, damage(h.formatPath("objects", object)), nil)
+				require.ErrorIs(t, damage(h.formatPath("objects", object)), nil)
 				_, err := h.ProveChunk(object, 0)
-				requireError(t, err, holdings.ErrNotHeld)
-				requireEqual(t, "covered", h.countCovered(object), 0)
-				waitUntil(t, "a retraction is announced", func() bool { return len(changes) > 0 && (<-changes).Retraction })
+				require.ErrorIs(t, err, holdings.ErrNotHeld)
+				require.Equal(t, "covered", h.countCovered(object), 0)
+				require.WaitUntil(t, waitTimeout, "a retraction is announced", func() bool { return len(changes) > 0 && (<-changes).Retraction })
 			}
-			requireEqual(t, "covered intact objects", h.countCovered(intact...), len(intact))
-			requireEqual(t, "fetched", len(h.repair(objects...)), len(objects))
+			require.Equal(t, "covered intact objects", h.countCovered(intact...), len(intact))
+			require.Equal(t, "fetched", len(h.repair(objects...)), len(objects))
 			for _, object := range objects {
 				_, err := h.ProveChunk(object, 0)
-				requireError(t, err, nil)
+				require.ErrorIs(t, err, nil)
 			}
 		})
 	}
@@ -63,10 +64,10 @@ func TestDamagedTreeIsRebuiltWithoutARetraction(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.publish(1, largeSize)[0]
 	for _, damage := range []func(string) error{func(path string) error { return flipByte(path, 50) }, os.Remove} {
-		requireError(t, damage(h.formatPath("trees", object)), nil)
+		require.ErrorIs(t, damage(h.formatPath("trees", object)), nil)
 		proof, err := h.ProveChunk(object, 0)
-		requireError(t, errors.Join(err, content.VerifyChunk(object.ID, object.Size, 0, proof)), nil)
-		requireEqual(t, "covered", h.countCovered(object), 1)
+		require.ErrorIs(t, errors.Join(err, content.VerifyChunk(object.ID, object.Size, 0, proof)), nil)
+		require.Equal(t, "covered", h.countCovered(object), 1)
 	}
 }
 
@@ -76,12 +77,12 @@ func TestOneLossRevealsTheOthers(t *testing.T) {
 		disk := h.useMemoryDisk(objectstoretest.NewDisk())
 		objects := h.start().publish(400, 10)
 		for _, object := range objects[:lostCount] {
-			requireError(t, disk.Remove(h.formatPath("objects", object)), nil)
+			require.ErrorIs(t, disk.Remove(h.formatPath("objects", object)), nil)
 		}
-		requireEqual(t, "stored", h.isStored(objects[0]), false) // A reader's request is enough.
+		require.Equal(t, "stored", h.isStored(objects[0]), false) // A reader's request is enough.
 		h.waitForCoverage(false, objects[:lostCount]...)
-		requireEqual(t, "list is bounded", len(h.Inventory().Missing) <= attestation.MaxMissingCount, true)
-		requireEqual(t, "fetched", len(h.repair(objects...)), lostCount)
+		require.Equal(t, "list is bounded", len(h.Inventory().Missing) <= attestation.MaxMissingCount, true)
+		require.Equal(t, "fetched", len(h.repair(objects...)), lostCount)
 	}
 }
 
@@ -90,10 +91,10 @@ func TestObjectsDeletedWhileStoppedAreRetractedWithoutAnAudit(t *testing.T) {
 	objects := h.publish(20, 100)
 	h.stop()
 	time.Sleep(20 * time.Millisecond) // File times advance in ticks of up to 10 ms.
-	requireError(t, os.Remove(h.formatPath("objects", objects[0])), nil)
+	require.ErrorIs(t, os.Remove(h.formatPath("objects", objects[0])), nil)
 	h.start().waitForCoverage(false, objects[0])
 	h.stop()
-	requireError(t, os.RemoveAll(filepath.Join(h.config.DataDirectory, "objects")), nil)
+	require.ErrorIs(t, os.RemoveAll(filepath.Join(h.config.DataDirectory, "objects")), nil)
 	h.start().waitForCoverage(false, objects...)
 	h.repair(objects...)
 }
@@ -102,11 +103,11 @@ func TestDiskEmptiedUnderARunningServerIsRefilled(t *testing.T) {
 	h := newHarness(t).start()
 	objects := slices.Concat(h.publish(20, 100), h.publish(1, largeSize))
 	for _, name := range []string{"objects", "trees", "pins"} {
-		requireError(t, os.RemoveAll(filepath.Join(h.config.DataDirectory, name)), nil)
+		require.ErrorIs(t, os.RemoveAll(filepath.Join(h.config.DataDirectory, name)), nil)
 	}
-	requireError(t, h.Scrub(t.Context()), nil)
-	requireEqual(t, "covered", h.countCovered(objects...), 0)
-	requireEqual(t, "fetched", len(h.repair(objects...)), len(objects))
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
+	require.Equal(t, "covered", h.countCovered(objects...), 0)
+	require.Equal(t, "fetched", len(h.repair(objects...)), len(objects))
 }
 
 func TestRestoredBackupClaimsOnlyWhatItHas(t *testing.T) {
@@ -118,8 +119,8 @@ func TestRestoredBackupClaimsOnlyWhatItHas(t *testing.T) {
 	recent := h.start().publish(30, 10)
 	h.useMemoryDisk(backup)
 	h.open()
-	requireEqual(t, "covered", [2]int{h.countCovered(old...), h.countCovered(recent...)}, [2]int{len(old), 0})
-	requireEqual(t, "fetched", len(h.start().repair(slices.Concat(old, recent)...)), len(recent))
+	require.Equal(t, "covered", [2]int{h.countCovered(old...), h.countCovered(recent...)}, [2]int{len(old), 0})
+	require.Equal(t, "fetched", len(h.start().repair(slices.Concat(old, recent)...)), len(recent))
 }
 
 func TestUnmountedDiskAndDescriptorShortageRetractNothing(t *testing.T) {
@@ -131,7 +132,7 @@ func TestUnmountedDiskAndDescriptorShortageRetractNothing(t *testing.T) {
 		if _, err := h.ProveChunk(object, 0); err == nil || errors.Is(err, holdings.ErrNotHeld) || h.Scrub(t.Context()) == nil {
 			t.Errorf("injected=%v: err=%v, expected transient errors", injected, err)
 		}
-		requireEqual(t, "covered", h.countCovered(object), 1)
+		require.Equal(t, "covered", h.countCovered(object), 1)
 	}
 }
 
@@ -155,46 +156,46 @@ func TestStalledDiskDoesNotBlockTheInventory(t *testing.T) {
 	<-stalled
 	h.SetAssignedShards(h.getAllShards())
 	h.ReportDamage(object.ID)
-	requireEqual(t, "state", [3]bool{h.countCovered(object) == 1, h.IsFull(), h.IsDraining()}, [3]bool{true, false, false})
+	require.Equal(t, "state", [3]bool{h.countCovered(object) == 1, h.IsFull(), h.IsDraining()}, [3]bool{true, false, false})
 }
 
 func TestScrubFindsBitRotAndReportsProgress(t *testing.T) {
 	h := newHarness(t).start()
 	objects := slices.Concat(h.publish(1, largeSize), h.publish(9, 1000))
-	requireError(t, errors.Join(flipByte(h.formatPath("objects", objects[0]), largeSize-1), flipByte(h.formatPath("objects", objects[1]), 0)), nil)
-	requireError(t, h.Scrub(t.Context()), nil)
-	requireEqual(t, "status", h.ScrubStatus(), holdings.ScrubStatus{Progress: 1, ObjectCount: 10, ByteCount: largeSize + 9000, DamagedCount: 2})
-	requireEqual(t, "covered", [2]int{h.countCovered(objects[:2]...), h.countCovered(objects[2:]...)}, [2]int{0, 8})
+	require.ErrorIs(t, errors.Join(flipByte(h.formatPath("objects", objects[0]), largeSize-1), flipByte(h.formatPath("objects", objects[1]), 0)), nil)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
+	require.Equal(t, "status", h.ScrubStatus(), holdings.ScrubStatus{Progress: 1, ObjectCount: 10, ByteCount: largeSize + 9000, DamagedCount: 2})
+	require.Equal(t, "covered", [2]int{h.countCovered(objects[:2]...), h.countCovered(objects[2:]...)}, [2]int{0, 8})
 }
 
 func TestBackgroundScrubFindsBitRot(t *testing.T) {
 	h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = 100 * time.Millisecond })
 	h.config.ScrubBytesPerSecond = 1 << 30
 	object := h.start().publish(1, 1000)[0]
-	requireError(t, flipByte(h.formatPath("objects", object), 999), nil)
+	require.ErrorIs(t, flipByte(h.formatPath("objects", object), 999), nil)
 	h.waitForCoverage(false, object)
 	h.repair(object)
 	data, err := os.ReadFile(h.formatPath("objects", object))
-	requireEqual(t, "intact", err == nil && bytes.Equal(data, h.contents[object.ID]), true)
+	require.Equal(t, "intact", err == nil && bytes.Equal(data, h.contents[object.ID]), true)
 }
 
 func TestScrubRestoresAQuarantinedObjectThatIsIntactAgain(t *testing.T) {
 	h := newHarness(t)
 	objects := h.start().publish(2, largeSize)
 	for _, object := range objects {
-		requireError(t, flipByte(h.formatPath("objects", object), 0), nil)
+		require.ErrorIs(t, flipByte(h.formatPath("objects", object), 0), nil)
 	}
 	expectedBytes := h.Usage().UsedBytes
-	requireError(t, h.Scrub(t.Context()), nil)
-	requireEqual(t, "covered", h.countCovered(objects...), 0)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
+	require.Equal(t, "covered", h.countCovered(objects...), 0)
 
-	requireError(t, flipByte(h.formatPath("quarantine", objects[0]), 0), nil) // The read error was transient.
-	requireError(t, h.Scrub(t.Context()), nil)
+	require.ErrorIs(t, flipByte(h.formatPath("quarantine", objects[0]), 0), nil) // The read error was transient.
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
 	h.waitForCoverage(true, objects[0])
 	_, err := h.ProveChunk(objects[0], 0)
-	requireError(t, err, nil)
-	requireEqual(t, "damaged object is stored", h.isStored(objects[1]), false)
-	requireEqual(t, "usedBytes", h.Usage().UsedBytes, expectedBytes)
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "damaged object is stored", h.isStored(objects[1]), false)
+	require.Equal(t, "usedBytes", h.Usage().UsedBytes, expectedBytes)
 }
 
 // The second scrub follows the retraction of shards, since more objects are lost than an inventory lists.
@@ -202,30 +203,30 @@ func TestScrubCountsMissingObjects(t *testing.T) {
 	const lostCount = 90
 	h := newHarness(t).start()
 	for _, object := range h.publish(100, 100)[:lostCount] {
-		requireError(t, os.Remove(h.formatPath("objects", object)), nil)
+		require.ErrorIs(t, os.Remove(h.formatPath("objects", object)), nil)
 	}
 	for range 2 {
-		requireError(t, h.Scrub(t.Context()), nil)
-		requireEqual(t, "missingCount", h.ScrubStatus().MissingCount, lostCount)
+		require.ErrorIs(t, h.Scrub(t.Context()), nil)
+		require.Equal(t, "missingCount", h.ScrubStatus().MissingCount, lostCount)
 	}
 }
 
 func TestScrubCountsATruncatedObjectOnce(t *testing.T) {
 	h := newHarness(t).start()
-	requireError(t, os.Truncate(h.formatPath("objects", h.publish(1, 100)[0]), 0), nil)
-	requireError(t, h.Scrub(t.Context()), nil)
+	require.ErrorIs(t, os.Truncate(h.formatPath("objects", h.publish(1, 100)[0]), 0), nil)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
 	status := h.ScrubStatus()
-	requireEqual(t, "damagedCount and missingCount", [2]int64{status.DamagedCount, status.MissingCount}, [2]int64{1, 0})
+	require.Equal(t, "damagedCount and missingCount", [2]int64{status.DamagedCount, status.MissingCount}, [2]int64{1, 0})
 }
 
 func TestScrubCountsLossesInShardsThatAreNoLongerAssigned(t *testing.T) {
 	const lostCount = 90
 	h := newHarness(t).start()
 	for _, object := range h.publish(100, 100)[:lostCount] {
-		requireError(t, os.Remove(h.formatPath("objects", object)), nil)
+		require.ErrorIs(t, os.Remove(h.formatPath("objects", object)), nil)
 	}
-	requireError(t, h.Scrub(t.Context()), nil)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
 	h.SetAssignedShards(h.Inventory().Shards) // The assignment of a full server.
-	requireError(t, h.Scrub(t.Context()), nil)
-	requireEqual(t, "missingCount", h.ScrubStatus().MissingCount, lostCount)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
+	require.Equal(t, "missingCount", h.ScrubStatus().MissingCount, lostCount)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // faultyDisks fails or blocks the reads, writes and lookups below one directory.
@@ -112,7 +113,7 @@ func newDiskHarness(t *testing.T, sizes ...int64) *diskHarness {
 	h.config.FileSystem = h.faults
 	h.start()
 	for _, directory := range h.directories {
-		requireError(t, h.Disks().Prepare(directory, false), nil)
+		require.ErrorIs(t, h.Disks().Prepare(directory, false), nil)
 	}
 	return h
 }
@@ -121,14 +122,14 @@ func (h *diskHarness) setLayout(draining ...string) *diskHarness {
 	h.config.Disks = objectstore.DiskLayout{Directories: h.directories, Draining: draining}
 	h.Disks().SetLayout(h.config.Disks)
 	for index := range h.directories {
-		waitUntil(h.t, "the disk is attached", func() bool { return h.Disks().List()[1+index].State != objectstore.DiskOffline })
+		require.WaitUntil(h.t, waitTimeout, "the disk is attached", func() bool { return h.Disks().List()[1+index].State != objectstore.DiskOffline })
 	}
 	return h
 }
 
 func (h *diskHarness) waitForState(expected objectstore.DiskState) {
 	h.t.Helper()
-	waitUntil(h.t, "the first disk is "+string(expected), func() bool { return h.Disks().List()[1].State == expected })
+	require.WaitUntil(h.t, waitTimeout, "the first disk is "+string(expected), func() bool { return h.Disks().List()[1].State == expected })
 }
 
 // publishOnAllDisks returns the objects of the first disk, and the others.
@@ -149,7 +150,7 @@ func (h *diskHarness) publishOnAllDisks() (first, others []content.Object) {
 // waitForSingleCopies waits until each of objects is on one disk, and each prefix too.
 func (h *diskHarness) waitForSingleCopies(objects ...content.Object) {
 	h.t.Helper()
-	waitUntil(h.t, "each prefix is on one disk", func() bool {
+	require.WaitUntil(h.t, waitTimeout, "each prefix is on one disk", func() bool {
 		diskByPrefix, copyCount := map[string]string{}, 0
 		for _, directory := range append(h.directories, h.config.DataDirectory) {
 			for _, path := range listStored(directory) {
@@ -189,7 +190,7 @@ func TestFailedDiskRetractsOnlyItsOwnObjectsUntilItReturns(t *testing.T) {
 	for name, fail := range map[string]func(h *diskHarness) (restore func() error){
 		"unmounted": func(h *diskHarness) func() error {
 			directory := h.directories[0]
-			requireError(h.t, errors.Join(os.Rename(directory, directory+".unmounted"), os.Mkdir(directory, 0o755)), nil)
+			require.ErrorIs(h.t, errors.Join(os.Rename(directory, directory+".unmounted"), os.Mkdir(directory, 0o755)), nil)
 			return func() error { return errors.Join(os.Remove(directory), os.Rename(directory+".unmounted", directory)) } // Remove needs an empty mount point.
 		},
 		"I/O errors": func(h *diskHarness) func() error {
@@ -213,17 +214,17 @@ func TestFailedDiskRetractsOnlyItsOwnObjectsUntilItReturns(t *testing.T) {
 			h.waitForCoverage(false, lost...)
 			stopLost()
 			stopOthers()
-			requireEqual(t, "covered objects of other disks", h.countCovered(others...), len(others))
-			requireEqual(t, "full", h.IsFull(), false)
+			require.Equal(t, "covered objects of other disks", h.countCovered(others...), len(others))
+			require.Equal(t, "full", h.IsFull(), false)
 			added := h.publish(30, 100)
-			requireError(t, h.Store(t.Context(), slices.Values(lost[:1]), h.openContents), nil)
+			require.ErrorIs(t, h.Store(t.Context(), slices.Values(lost[:1]), h.openContents), nil)
 
-			requireError(t, restore(), nil)
+			require.ErrorIs(t, restore(), nil)
 			h.waitForCoverage(true, lost...)
 			all := slices.Concat(lost, others, added)
 			h.waitForSingleCopies(all...)
-			requireError(t, h.Scrub(t.Context()), nil)
-			requireEqual(t, "covered objects", h.countCovered(all...), len(all))
+			require.ErrorIs(t, h.Scrub(t.Context()), nil)
+			require.Equal(t, "covered objects", h.countCovered(all...), len(all))
 		})
 	}
 }
@@ -232,12 +233,12 @@ func TestDiskThatIsMissingAtAStartIsRetractedWithoutARead(t *testing.T) {
 	h := newDiskHarness(t).setLayout()
 	lost, others := h.publishOnAllDisks()
 	expected := h.Usage().UsedBytes
-	requireEqual(t, "usedBytes after a restart", h.start().Usage().UsedBytes, expected)
+	require.Equal(t, "usedBytes after a restart", h.start().Usage().UsedBytes, expected)
 	h.stop()
-	requireError(t, os.RemoveAll(h.directories[0]), nil)
+	require.ErrorIs(t, os.RemoveAll(h.directories[0]), nil)
 	h.start().waitForCoverage(false, lost...)
-	requireEqual(t, "covered objects of other disks", h.countCovered(others...), len(others))
-	requireEqual(t, "fetched objects", len(h.repair(lost...)), len(lost))
+	require.Equal(t, "covered objects of other disks", h.countCovered(others...), len(others))
+	require.Equal(t, "fetched objects", len(h.repair(lost...)), len(lost))
 }
 
 func TestDiskThatReturnsLosesItsPurgedAndDamagedObjects(t *testing.T) {
@@ -246,17 +247,17 @@ func TestDiskThatReturnsLosesItsPurgedAndDamagedObjects(t *testing.T) {
 	purged, damaged := lost[0], lost[1]
 	h.faults.setHook(func(string) error { return syscall.EIO })
 	h.waitForCoverage(false, lost...)
-	requireError(t, os.WriteFile(objectstore.FormatObjectPath(h.directories[0], damaged.ID), make([]byte, damaged.Size), 0o644), nil)
+	require.ErrorIs(t, os.WriteFile(objectstore.FormatObjectPath(h.directories[0], damaged.ID), make([]byte, damaged.Size), 0o644), nil)
 	h.expirePins()
 	record, _, _ := h.ledger.LookupID(purged.ID)
 	h.purge(purged, record.AddedEpoch)
 	time.Sleep(4 * h.config.Policy.AttestationInterval) // The collector finishes that purge without the disk.
 	h.faults.hook.Store(nil)
 	h.waitForCoverage(true, lost[2:]...)
-	waitUntil(t, "the purged object is deleted", func() bool { return !h.isStored(purged) })
+	require.WaitUntil(t, waitTimeout, "the purged object is deleted", func() bool { return !h.isStored(purged) })
 	_, err := h.ProveChunk(damaged, 0)
-	requireError(t, err, holdings.ErrNotHeld)
-	requireEqual(t, "covered damaged objects", h.countCovered(damaged), 0)
+	require.ErrorIs(t, err, holdings.ErrNotHeld)
+	require.Equal(t, "covered damaged objects", h.countCovered(damaged), 0)
 }
 
 func TestUploadGetsNoReceiptIfItsDiskFailsMeanwhile(t *testing.T) {
@@ -271,7 +272,7 @@ func TestUploadGetsNoReceiptIfItsDiskFailsMeanwhile(t *testing.T) {
 			}
 			h.waitForState(objectstore.DiskReadOnly)
 			h.upload(objects...)
-			requireEqual(t, "covered objects of the read-only disk", h.countCovered(stored...), len(stored))
+			require.Equal(t, "covered objects of the read-only disk", h.countCovered(stored...), len(stored))
 			h.faults.hook.Store(nil)
 			h.waitForState(objectstore.DiskOnline)
 		})
@@ -284,12 +285,12 @@ func TestUploadGetsNoReceiptForObjectsThatWereLostAfterTheirCommit(t *testing.T)
 	upload := h.BeginUpload(h.newOffer(objects...))
 	defer upload.Close(false)
 	for _, object := range objects {
-		requireError(t, upload.Receive(object, 0, bytes.NewReader(h.contents[object.ID])), nil)
+		require.ErrorIs(t, upload.Receive(object, 0, bytes.NewReader(h.contents[object.ID])), nil)
 	}
-	requireError(t, upload.Commit(), nil)
+	require.ErrorIs(t, upload.Commit(), nil)
 	h.faults.setHook(func(string) error { return syscall.EIO })
 	h.waitForState(objectstore.DiskOffline)
-	requireError(t, upload.Commit(), backend.ErrUnmounted)
+	require.ErrorIs(t, upload.Commit(), backend.ErrUnmounted)
 }
 
 func TestEveryObjectIsProvenWhileDisksAreAddedAndDrained(t *testing.T) {
@@ -301,54 +302,54 @@ func TestEveryObjectIsProvenWhileDisksAreAddedAndDrained(t *testing.T) {
 		h.auditContinuously(objects, true)
 	}
 	h.setLayout()
-	waitUntil(t, "the new disks have objects", func() bool { return len(listStored(h.directories[0])) > 0 && len(listStored(h.directories[1])) > 0 })
+	require.WaitUntil(t, waitTimeout, "the new disks have objects", func() bool { return len(listStored(h.directories[0])) > 0 && len(listStored(h.directories[1])) > 0 })
 	h.setLayout(h.directories[0], h.config.DataDirectory)
-	waitUntil(t, "both disks are drained", func() bool {
+	require.WaitUntil(t, waitTimeout, "both disks are drained", func() bool {
 		disks := h.Disks().List()
 		return disks[0].State == objectstore.DiskDrained && disks[1].State == objectstore.DiskDrained
 	})
-	requireEqual(t, "objects on the remaining disk", len(listStored(h.directories[1])), len(objects)+len(uncertified))
-	requireEqual(t, "usedBytes of the drained disk", h.Disks().List()[1].UsedBytes, 0)
+	require.Equal(t, "objects on the remaining disk", len(listStored(h.directories[1])), len(objects)+len(uncertified))
+	require.Equal(t, "usedBytes of the drained disk", h.Disks().List()[1].UsedBytes, 0)
 	h.Disks().SetLayout(objectstore.DiskLayout{Directories: h.directories[1:]})
-	requireEqual(t, "covered objects", h.countCovered(objects...), len(objects))
+	require.Equal(t, "covered objects", h.countCovered(objects...), len(objects))
 }
 
 func TestDrainKeepsWhatFitsNowhereAndCopiesNoDamage(t *testing.T) {
 	h := newDiskHarness(t, 0, 1<<20, 1<<20).setLayout()
 	objects := h.publish(20, largeSize)
 	h.setLayout(h.directories[0])
-	waitUntil(t, "the drain has stopped", func() bool { return strings.Contains(h.Disks().List()[1].Error, objectstore.ErrFull.Error()) })
-	requireEqual(t, "state", h.Disks().List()[1].State, objectstore.DiskDraining)
-	requireError(t, h.Scrub(t.Context()), nil)
-	requireEqual(t, "covered objects", h.countCovered(objects...), len(objects))
+	require.WaitUntil(t, waitTimeout, "the drain has stopped", func() bool { return strings.Contains(h.Disks().List()[1].Error, objectstore.ErrFull.Error()) })
+	require.Equal(t, "state", h.Disks().List()[1].State, objectstore.DiskDraining)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
+	require.Equal(t, "covered objects", h.countCovered(objects...), len(objects))
 
 	h.stop()
-	requireError(t, os.WriteFile(listStored(h.directories[0])[0], make([]byte, largeSize), 0o644), nil)
+	require.ErrorIs(t, os.WriteFile(listStored(h.directories[0])[0], make([]byte, largeSize), 0o644), nil)
 	clear(h.faults.sizes)
 	h.start()
 	h.waitForState(objectstore.DiskDrained)
-	requireEqual(t, "damagedCount", h.Disks().List()[1].DamagedCount, 1)
-	requireEqual(t, "covered objects", h.countCovered(objects...), len(objects)-1)
+	require.Equal(t, "damagedCount", h.Disks().List()[1].DamagedCount, 1)
+	require.Equal(t, "covered objects", h.countCovered(objects...), len(objects)-1)
 }
 
 func TestObjectThatFitsOnNoSingleDiskBlocksNoOther(t *testing.T) {
 	h := newDiskHarness(t, 1<<20, 1<<20, 1<<20).setLayout()
 	large, small := h.newObjects(1, 1500<<10), h.newObjects(10, largeSize)
 	h.certify(append(large, small...)...)
-	requireEqual(t, "fetched objects", len(h.repair(small...)), len(small))
-	waitUntil(t, "the shard is oversized", func() bool { return h.ShardFlags().Oversized.Contains(h.getShard(large[0])) })
+	require.Equal(t, "fetched objects", len(h.repair(small...)), len(small))
+	require.WaitUntil(t, waitTimeout, "the shard is oversized", func() bool { return h.ShardFlags().Oversized.Contains(h.getShard(large[0])) })
 }
 
 func TestOnlyAnEmptyOrOwnDirectoryBecomesADisk(t *testing.T) {
 	h, other := newDiskHarness(t), newHarness(t).start()
-	requireError(t, h.Disks().Prepare(h.directories[0], false), nil)
-	requireError(t, h.Disks().Prepare(filepath.Join(t.TempDir(), "unmounted", "disk"), false), os.ErrNotExist)
-	requireError(t, other.Disks().Prepare(h.directories[0], false), backend.ErrForeign)
+	require.ErrorIs(t, h.Disks().Prepare(h.directories[0], false), nil)
+	require.ErrorIs(t, h.Disks().Prepare(filepath.Join(t.TempDir(), "unmounted", "disk"), false), os.ErrNotExist)
+	require.ErrorIs(t, other.Disks().Prepare(h.directories[0], false), backend.ErrForeign)
 	if err := other.Disks().Prepare(h.config.DataDirectory, true); err == nil {
 		t.Error("the data directory of another server became a disk")
 	}
 	h.setLayout()
-	requireError(t, other.Disks().Prepare(h.directories[0], true), nil)
+	require.ErrorIs(t, other.Disks().Prepare(h.directories[0], true), nil)
 	h.waitForState(objectstore.DiskOffline)
 }
 
@@ -361,7 +362,7 @@ func TestKnownIssueOfflineDiskKeepsUncertifiedUploads(t *testing.T) {
 	h.faults.hook.Store(nil)
 	h.waitForState(objectstore.DiskOnline)
 	h.expirePins()
-	requireError(t, h.Scrub(t.Context()), nil)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
 	orphanCount := len(listStored(h.directories[0]))
 	knownissue.ExpectFailure(t, orphanCount == 0, "orphanCount=%d objects outlast their pin", orphanCount)
 }
@@ -370,7 +371,7 @@ func TestKnownIssueOfflineDiskKeepsUncertifiedUploads(t *testing.T) {
 func TestKnownIssueDiskOfAServerWithTheSameDataDirectoryIsAccepted(t *testing.T) {
 	h := newDiskHarness(t)
 	h.stop()
-	requireError(t, errors.Join(os.RemoveAll(h.config.DataDirectory), os.Mkdir(h.config.DataDirectory, 0o700)), nil)
+	require.ErrorIs(t, errors.Join(os.RemoveAll(h.config.DataDirectory), os.Mkdir(h.config.DataDirectory, 0o700)), nil)
 	h.config.Server = h.archive.AdminKey.Public()
 	err := h.start().Disks().Prepare(h.directories[0], false)
 	knownissue.ExpectFailure(t, errors.Is(err, backend.ErrForeign), "Prepare = %v for another server's disk", err)

@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // newDrainingHarness drains one of the two servers of one of 3 operators.
@@ -19,7 +20,7 @@ func newDrainingHarness(t *testing.T) *harness {
 	h.ledger = ledgertest.Open(t, h.archive)
 	h.config.ArchiveID, h.config.Server, h.config.Ledger = h.archive.ID, h.archive.ServerKeys[0].Public(), h.ledger
 	h.open()
-	requireError(t, h.SetDraining(true), nil)
+	require.ErrorIs(t, h.SetDraining(true), nil)
 	return h
 }
 
@@ -27,14 +28,14 @@ func (h *harness) requireUploadStatus(isReceiptNeeded bool, expected int) {
 	h.t.Helper()
 	h.SetReceiptNeeded(isReceiptNeeded)
 	response, _ := h.post(h.encodeFullUpload(h.newObjects(1, 100)...))
-	requireEqual(h.t, "status", response.Code, expected)
+	require.Equal(h.t, "status", response.Code, expected)
 }
 
 func (h *harness) requireFinished(status holdings.DrainStatus, expected bool) {
 	h.t.Helper()
 	isFinished, err := h.FinishDrain(status)
-	requireError(h.t, err, nil)
-	requireEqual(h.t, "isFinished", isFinished, expected)
+	require.ErrorIs(h.t, err, nil)
+	require.Equal(h.t, "isFinished", isFinished, expected)
 }
 
 func TestDrainingServerSignsTheReceiptsThatSavesLack(t *testing.T) {
@@ -43,7 +44,7 @@ func TestDrainingServerSignsTheReceiptsThatSavesLack(t *testing.T) {
 	h.requireUploadStatus(true, http.StatusOK)
 	h.open()
 	h.requireUploadStatus(true, http.StatusOK)
-	requireEqual(t, "uncertifiedCount", h.measureReplicatedDrain().UncertifiedCount, 2)
+	require.Equal(t, "uncertifiedCount", h.measureReplicatedDrain().UncertifiedCount, 2)
 }
 
 func TestFinishedDrainSignsNoReceiptUntilItIsCancelled(t *testing.T) {
@@ -51,10 +52,10 @@ func TestFinishedDrainSignsNoReceiptUntilItIsCancelled(t *testing.T) {
 	h.requireFinished(h.measureReplicatedDrain(), true)
 	h.requireUploadStatus(true, http.StatusInsufficientStorage)
 	h.open()
-	requireError(t, h.SetDraining(true), nil)
+	require.ErrorIs(t, h.SetDraining(true), nil)
 	h.requireUploadStatus(true, http.StatusInsufficientStorage)
-	requireError(t, h.SetDraining(false), nil)
-	requireError(t, h.SetDraining(true), nil)
+	require.ErrorIs(t, h.SetDraining(false), nil)
+	require.ErrorIs(t, h.SetDraining(true), nil)
 	h.requireUploadStatus(true, http.StatusOK)
 }
 
@@ -69,7 +70,7 @@ func TestDrainDoesNotFinishByAMeasurementThatPrecedesAReceipt(t *testing.T) {
 // The drain may have been reported as safe.
 func TestDrainWithoutARecordSignsNoReceipt(t *testing.T) {
 	h := newDrainingHarness(t)
-	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "drain.state")), nil)
+	require.ErrorIs(t, os.Remove(filepath.Join(h.config.DataDirectory, "drain.state")), nil)
 	h.open()
 	h.requireUploadStatus(true, http.StatusInsufficientStorage)
 }
@@ -77,7 +78,7 @@ func TestDrainWithoutARecordSignsNoReceipt(t *testing.T) {
 func TestUnsavedDrainReportsThatItIsInEffect(t *testing.T) {
 	h := newHarness(t)
 	h.open()
-	requireError(t, os.Mkdir(filepath.Join(h.config.DataDirectory, "drain.state"), 0o755), nil)
+	require.ErrorIs(t, os.Mkdir(filepath.Join(h.config.DataDirectory, "drain.state"), 0o755), nil)
 	if err := h.SetDraining(true); err == nil || !strings.HasPrefix(err.Error(), "draining=true is in effect") || !h.IsDraining() {
 		t.Errorf("SetDraining = %v with IsDraining=%t, expected an error that reports the drain", err, h.IsDraining())
 	}

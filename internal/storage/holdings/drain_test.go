@@ -19,14 +19,15 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // measureReplicatedDrain measures a drain in which other servers hold every live object.
 func (h *harness) measureReplicatedDrain() holdings.DrainStatus {
 	h.t.Helper()
-	requireError(h.t, h.SetDraining(true), nil)
+	require.ErrorIs(h.t, h.SetDraining(true), nil)
 	status, err := h.MeasureDrain(h.t.Context(), func(content.ID, uint64) bool { return true })
-	requireError(h.t, err, nil)
+	require.ErrorIs(h.t, err, nil)
 	return status
 }
 
@@ -36,12 +37,12 @@ func TestDrainWaitsForReceiptedUploads(t *testing.T) {
 	objects := h.newObjects(2, 100)
 	h.upload(objects...)
 	h.open()
-	requireEqual(t, "neededCount of the upload", h.measureReplicatedDrain().NeededCount, 2)
+	require.Equal(t, "neededCount of the upload", h.measureReplicatedDrain().NeededCount, 2)
 	h.certify(objects[0])
-	requireEqual(t, "neededCount after one is certified", h.measureReplicatedDrain().NeededCount, 1)
+	require.Equal(t, "neededCount after one is certified", h.measureReplicatedDrain().NeededCount, 1)
 	h.ledger.Advance()
 	h.ledger.Advance()
-	requireEqual(t, "isSafe after the receipt has expired", h.measureReplicatedDrain().IsSafeToStop(), true)
+	require.Equal(t, "isSafe after the receipt has expired", h.measureReplicatedDrain().IsSafeToStop(), true)
 }
 
 func TestDrainWaitsForARetiredObjectOnlyIfItWasUploadedAgain(t *testing.T) {
@@ -55,21 +56,21 @@ func TestDrainWaitsForARetiredObjectOnlyIfItWasUploadedAgain(t *testing.T) {
 		t.Helper()
 		for _, offset := range []time.Duration{-time.Minute, 0, time.Minute} {
 			for _, path := range h.listPins() {
-				requireError(t, os.Chtimes(path, time.Time{}, retiredAt.Add(offset)), nil)
+				require.ErrorIs(t, os.Chtimes(path, time.Time{}, retiredAt.Add(offset)), nil)
 			}
 			h.open()
-			requireEqual(t, "isSafe at a clock offset of "+offset.String(), h.measureReplicatedDrain().IsSafeToStop(), expected)
+			require.Equal(t, "isSafe at a clock offset of "+offset.String(), h.measureReplicatedDrain().IsSafeToStop(), expected)
 		}
 	}
 	requireSafety(true)
-	requireError(t, h.SetDraining(false), nil)
+	require.ErrorIs(t, h.SetDraining(false), nil)
 	h.upload(object)
 	requireSafety(false)
 }
 
 func (h *harness) listPins() []string {
 	paths, err := filepath.Glob(filepath.Join(h.config.DataDirectory, "pins", "*"))
-	requireError(h.t, err, nil)
+	require.ErrorIs(h.t, err, nil)
 	return paths
 }
 
@@ -84,13 +85,13 @@ func TestDrainDatesAnUploadByThePublishersEpoch(t *testing.T) {
 			offer := h.newOffer(object)
 			offer.LastValidEpoch = h.ledger.Current().Header.Epoch + uint64(publisherLead) + h.config.Policy.ValidEpochCount
 			response, _ := h.post(h.encodeUpload(h.archive.PublisherKey, offer, 0))
-			requireEqual(t, "status", response.Code, http.StatusOK)
+			require.Equal(t, "status", response.Code, http.StatusOK)
 			h.ledger.Retire("test", object.ID.String())
 			if path := h.listPins()[0]; isReleasedName {
-				requireError(t, os.Rename(path, path[:strings.LastIndex(path, "-")]), nil)
+				require.ErrorIs(t, os.Rename(path, path[:strings.LastIndex(path, "-")]), nil)
 			}
 			h.open()
-			requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), expected)
+			require.Equal(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), expected)
 		}
 	}
 }
@@ -107,11 +108,11 @@ func TestUploadThatOutlastsTheStartOfADrainGetsNoReceipt(t *testing.T) {
 	h := newHarness(t)
 	h.open()
 	body := h.encodeFullUpload(h.newObjects(1, 100)...)
-	startDrain := callbackReader(func() { requireError(t, h.SetDraining(true), nil) })
+	startDrain := callbackReader(func() { require.ErrorIs(t, h.SetDraining(true), nil) })
 	response := httptest.NewRecorder()
 	h.ServeHTTP(response, httptest.NewRequest(http.MethodPost, protocol.UploadRoute,
 		io.MultiReader(bytes.NewReader(body[:len(body)-50]), startDrain, bytes.NewReader(body[len(body)-50:]))))
-	requireEqual(t, "status", response.Code, http.StatusInsufficientStorage)
+	require.Equal(t, "status", response.Code, http.StatusInsufficientStorage)
 }
 
 func TestDrainWaitsForRestorableVersions(t *testing.T) {
@@ -123,9 +124,9 @@ func TestDrainWaitsForRestorableVersions(t *testing.T) {
 	h.ledger.Publish(map[string][]byte{replaced.ID.String(): {1}})
 	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 4, LastValidEpoch: changesettest.NeverExpires}}
 	h.ledger.Advance(changeset.Change{Membership: new(upgrade.Endorse(h.archive.ID, h.archive.AdminKey))}) // The receipt expires.
-	requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), false)
+	require.Equal(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), false)
 	h.ledger.Retire("test", replaced.ID.String())
-	requireEqual(t, "isSafe after the retirement", h.measureReplicatedDrain().IsSafeToStop(), true)
+	require.Equal(t, "isSafe after the retirement", h.measureReplicatedDrain().IsSafeToStop(), true)
 }
 
 func TestDrainingServerSignsOnlyReceiptsThatEverySaveNeeds(t *testing.T) {
@@ -135,9 +136,9 @@ func TestDrainingServerSignsOnlyReceiptsThatEverySaveNeeds(t *testing.T) {
 		h.ledger = ledgertest.Open(t, h.archive)
 		h.config.ArchiveID, h.config.Server, h.config.Ledger = h.archive.ID, h.archive.ServerKeys[0].Public(), h.ledger
 		h.open()
-		requireError(t, h.SetDraining(true), nil)
+		require.ErrorIs(t, h.SetDraining(true), nil)
 		response, _ := h.post(h.encodeFullUpload(h.newObjects(1, 100)...))
-		requireEqual(t, "status", response.Code, expected)
+		require.Equal(t, "status", response.Code, expected)
 	}
 }
 
@@ -150,9 +151,9 @@ func TestDrainDatesAnUploadThatAllowsPurgedByTheServersEpoch(t *testing.T) {
 	offer := h.newOffer(object)
 	offer.LastValidEpoch, offer.AllowsPurged = h.config.Policy.MaxReceiptEpoch(h.ledger.Current().Header.Epoch), true
 	response, _ := h.post(h.encodeUpload(h.archive.PublisherKey, offer, 0))
-	requireEqual(t, "status", response.Code, http.StatusOK)
+	require.Equal(t, "status", response.Code, http.StatusOK)
 	h.ledger.Retire("test", object.ID.String())
-	requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), true)
+	require.Equal(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), true)
 }
 
 func TestDrainCountsRetiredObjectsUntilTheyArePurged(t *testing.T) {
@@ -164,7 +165,7 @@ func TestDrainCountsRetiredObjectsUntilTheyArePurged(t *testing.T) {
 	h.ledger.Retire("test", objects[0].ID.String())
 	h.purge(objects[1], 1)
 	status := h.measureReplicatedDrain()
-	requireEqual(t, "objectCount, retiredCount and neededCount", [3]int64{status.ObjectCount, status.RetiredCount, status.NeededCount}, [3]int64{1, 1, 0})
+	require.Equal(t, "objectCount, retiredCount and neededCount", [3]int64{status.ObjectCount, status.RetiredCount, status.NeededCount}, [3]int64{1, 1, 0})
 }
 
 func TestDrainTakesADamagedPinForOneOfEveryObjectThatIsNotLive(t *testing.T) {
@@ -173,10 +174,10 @@ func TestDrainTakesADamagedPinForOneOfEveryObjectThatIsNotLive(t *testing.T) {
 	objects := h.newObjects(2, 100)
 	h.upload(objects...)
 	h.certify(objects[0])
-	requireError(t, os.WriteFile(h.listPins()[0], []byte("damaged"), 0o644), nil)
-	requireEqual(t, "uncertifiedCount", h.measureReplicatedDrain().UncertifiedCount, 1)
+	require.ErrorIs(t, os.WriteFile(h.listPins()[0], []byte("damaged"), 0o644), nil)
+	require.Equal(t, "uncertifiedCount", h.measureReplicatedDrain().UncertifiedCount, 1)
 	h.certify(objects[1])
-	requireEqual(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), true)
+	require.Equal(t, "isSafe", h.measureReplicatedDrain().IsSafeToStop(), true)
 }
 
 // Below format 4 the other holders may run a release that attests no block and no budget.
@@ -188,8 +189,8 @@ func TestDrainReliesOnBlockersOfAnEarlierRelease(t *testing.T) {
 		h.config.ArchiveID, h.config.Ledger = h.archive.ID, h.ledger
 		h.open()
 		err := h.SetDraining(true)
-		requireEqual(t, "namesTheUpgrade", err != nil && strings.Contains(err.Error(), "admin upgrade"), format < 4)
-		requireEqual(t, "isDraining", h.IsDraining(), format == 4)
-		requireError(t, h.SetDraining(false), nil)
+		require.Equal(t, "namesTheUpgrade", err != nil && strings.Contains(err.Error(), "admin upgrade"), format < 4)
+		require.Equal(t, "isDraining", h.IsDraining(), format == 4)
+		require.ErrorIs(t, h.SetDraining(false), nil)
 	}
 }

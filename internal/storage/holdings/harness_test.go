@@ -26,6 +26,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/receiver"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // largeSize is above the size from which a tree is stored.
@@ -70,7 +71,7 @@ func (h *harness) open() {
 	h.t.Helper()
 	h.stop()
 	service, err := holdings.New(h.config)
-	requireError(h.t, err, nil)
+	require.ErrorIs(h.t, err, nil)
 	h.Service = service
 	h.Receiver = receiver.New(receiver.Config{ArchiveID: h.config.ArchiveID, Key: h.archive.ServerKeys[0], Policy: h.config.Policy, Ledger: h.config.Ledger, Storage: service})
 }
@@ -175,10 +176,10 @@ func (h *harness) openContents(object content.Object) (io.ReadCloser, error) {
 func (h *harness) repair(objects ...content.Object) []content.Object {
 	h.t.Helper()
 	fetched := map[content.Object]bool{}
-	waitUntil(h.t, "the repair is complete", func() bool {
+	require.WaitUntil(h.t, waitTimeout, "the repair is complete", func() bool {
 		for _, shard := range h.IncompleteShards() {
 			missing, err := h.MissingObjects(shard, 1000)
-			requireError(h.t, errors.Join(err, h.Store(h.t.Context(), slices.Values(missing), h.openContents)), nil)
+			require.ErrorIs(h.t, errors.Join(err, h.Store(h.t.Context(), slices.Values(missing), h.openContents)), nil)
 			for _, object := range missing {
 				fetched[object] = true
 			}
@@ -201,7 +202,7 @@ func (h *harness) countCovered(objects ...content.Object) (count int) {
 func (h *harness) waitForCoverage(isCovered bool, objects ...content.Object) {
 	h.t.Helper()
 	expected := map[bool]int{true: len(objects)}[isCovered]
-	waitUntil(h.t, fmt.Sprintf("%d of %d objects are claimed", expected, len(objects)), func() bool { return h.countCovered(objects...) == expected })
+	require.WaitUntil(h.t, waitTimeout, fmt.Sprintf("%d of %d objects are claimed", expected, len(objects)), func() bool { return h.countCovered(objects...) == expected })
 }
 
 func (h *harness) isStored(object content.Object) bool {
@@ -209,25 +210,4 @@ func (h *harness) isStored(object content.Object) bool {
 	return err == nil && reader.Close() == nil
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
-
-func requireError(t testing.TB, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("err=%v, expected %v", actual, expected)
-	}
-}
-
-func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s=%v, expected %v", name, actual, expected)
-	}
-}
+const waitTimeout = 30 * time.Second

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestHeaderTimeAloneDeletesNoRetiredObject(t *testing.T) {
@@ -13,8 +14,8 @@ func TestHeaderTimeAloneDeletesNoRetiredObject(t *testing.T) {
 	h.expirePins()
 	h.ledger.Retire("test", retired.ID.String())
 	proposal, err := h.ledger.BuildProposal(nil, time.Now().Add(2*h.config.Policy.RetentionPeriod))
-	requireError(t, err, nil)
-	requireError(t, h.ledger.Commit(certificatetest.Certify(h.ledger.Archive, h.ledger.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set), nil)
-	requireError(t, h.Scrub(t.Context()), nil)
-	requireEqual(t, "stored", h.isStored(retired), true)
+	require.ErrorIs(t, err, nil)
+	require.ErrorIs(t, h.ledger.Commit(certificatetest.Certify(h.ledger.Archive, h.ledger.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set), nil)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
+	require.Equal(t, "stored", h.isStored(retired), true)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // replaceLedger stops the service, and gives the next one an empty ledger that catches up when ready is closed.
@@ -39,11 +40,11 @@ func TestStateOfAbandonedHistoryCoversNoAbsentFile(t *testing.T) {
 			if restarts {
 				h.start()
 			}
-			requireEqual(t, "covered absent files", h.countCovered(absent...), 0)
+			require.Equal(t, "covered absent files", h.countCovered(absent...), 0)
 			close(ready)
 			h.waitForCoverage(true, common...)
-			requireEqual(t, "covered absent files", h.countCovered(absent...), 0)
-			requireEqual(t, "fetched", len(h.repair(absent...)), 1)
+			require.Equal(t, "covered absent files", h.countCovered(absent...), 0)
+			require.Equal(t, "fetched", len(h.repair(absent...)), 1)
 		})
 	}
 }
@@ -63,9 +64,9 @@ func TestStateOfAnEarlierGenerationCoversNoAbsentFile(t *testing.T) {
 	h.ledger, h.config.Ledger = recovered, recovered
 	h.startGeneration()
 	h.open()
-	requireEqual(t, "covered absent files", h.countCovered(retired), 0)
+	require.Equal(t, "covered absent files", h.countCovered(retired), 0)
 	h.start().waitForCoverage(true, kept...)
-	requireEqual(t, "covered absent files", h.countCovered(retired), 0)
+	require.Equal(t, "covered absent files", h.countCovered(retired), 0)
 }
 
 func TestStateAheadOfCaughtUpLedgerScrubsAndRepairs(t *testing.T) {
@@ -78,14 +79,14 @@ func TestStateAheadOfCaughtUpLedgerScrubsAndRepairs(t *testing.T) {
 	h.certify(common...)
 	h.start().waitForCoverage(true, common...)
 
-	requireError(t, os.Remove(h.formatPath("objects", common[0])), nil)
-	requireError(t, h.Scrub(t.Context()), nil)
+	require.ErrorIs(t, os.Remove(h.formatPath("objects", common[0])), nil)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
 	added := h.newObjects(1, 100)
 	h.certify(added...)
-	requireEqual(t, "fetched", len(h.repair(common[0], added[0])), 2)
+	require.Equal(t, "fetched", len(h.repair(common[0], added[0])), 2)
 
 	h.open()
-	requireEqual(t, "covered at the next start", h.countCovered(common...), len(common))
+	require.Equal(t, "covered at the next start", h.countCovered(common...), len(common))
 }
 
 func TestRestartRepeatsUnfinishedScanOfChangedDirectories(t *testing.T) {
@@ -93,9 +94,9 @@ func TestRestartRepeatsUnfinishedScanOfChangedDirectories(t *testing.T) {
 	lost := h.publish(1, 100)[0]
 	h.stop()
 	path := h.formatPath("objects", lost)
-	requireError(t, errors.Join(os.Remove(path), os.Chtimes(filepath.Dir(path), time.Time{}, time.Unix(1, 0))), nil)
+	require.ErrorIs(t, errors.Join(os.Remove(path), os.Chtimes(filepath.Dir(path), time.Time{}, time.Unix(1, 0))), nil)
 	h.open()
-	requireError(t, h.SetDraining(false), nil) // It saves the state before any scan.
+	require.ErrorIs(t, h.SetDraining(false), nil) // It saves the state before any scan.
 	h.start().waitForCoverage(false, lost)
 }
 
@@ -123,7 +124,7 @@ func (h *harness) purgeAfterLostHistory(object content.Object, offlineEpochCount
 		h.ledger.Advance()
 	}
 	h.start()
-	waitUntil(h.t, "the other object is deleted", func() bool { return !h.isStored(other) })
+	require.WaitUntil(h.t, waitTimeout, "the other object is deleted", func() bool { return !h.isStored(other) })
 	h.stop()
 }
 
@@ -131,21 +132,21 @@ func TestPurgeIgnoresAPinOfALostHistory(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.newObjects(1, 100)[0]
 	h.purgeAfterLostHistory(object, 0, func() { h.upload(object) })
-	requireEqual(t, "isStored", h.isStored(object), false)
+	require.Equal(t, "isStored", h.isStored(object), false)
 }
 
 func (h *harness) uploadAllowingPurged(object content.Object) {
 	offer := h.newOffer(object)
 	offer.LastValidEpoch, offer.AllowsPurged = h.config.Policy.MaxReceiptEpoch(h.ledger.Current().Header.Epoch), true
 	_, result := h.post(h.encodeUpload(h.archive.PublisherKey, offer, 0))
-	requireEqual(h.t, "hasReceipt", result.Receipt != nil, true)
+	require.Equal(h.t, "hasReceipt", result.Receipt != nil, true)
 }
 
 func TestPurgeIgnoresARepublicationOfALostHistory(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.newObjects(1, 100)[0]
 	h.purgeAfterLostHistory(object, 0, func() { h.uploadAllowingPurged(object) })
-	requireEqual(t, "isStored", h.isStored(object), false)
+	require.Equal(t, "isStored", h.isStored(object), false)
 }
 
 // The rebuilt ledger counts as caught up, and has the purge but not the epoch of the upload.
@@ -161,9 +162,9 @@ func TestLaggingLedgerKeepsAnUploadThatAllowsPurged(t *testing.T) {
 	h.uploadAllowingPurged(objects[0])
 	h.config.Ledger = lagging
 	h.start()
-	waitUntil(t, "the other object is deleted", func() bool { return !h.isStored(objects[1]) })
+	require.WaitUntil(t, waitTimeout, "the other object is deleted", func() bool { return !h.isStored(objects[1]) })
 	h.stop()
-	requireEqual(t, "isStored", h.isStored(objects[0]), true)
+	require.Equal(t, "isStored", h.isStored(objects[0]), true)
 }
 
 // laggingLedger stays at state.
@@ -183,9 +184,9 @@ func TestRepublicationOfTheSameHistoryKeepsItsPin(t *testing.T) {
 	h.ledger.Advance()
 	h.start()
 	h.purge(objects[1], 2)
-	waitUntil(t, "the other object is deleted", func() bool { return !h.isStored(objects[1]) })
+	require.WaitUntil(t, waitTimeout, "the other object is deleted", func() bool { return !h.isStored(objects[1]) })
 	h.stop()
-	requireEqual(t, "isStored", h.isStored(objects[0]), true)
+	require.Equal(t, "isStored", h.isStored(objects[0]), true)
 }
 
 // The server is offline from the restore until the archive has passed the epoch of the lost upload.
@@ -193,7 +194,7 @@ func TestLostRepublicationDelaysAPurge(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.newObjects(1, 100)[0]
 	h.purgeAfterLostHistory(object, 3*h.config.Policy.ValidEpochCount, func() { h.uploadAllowingPurged(object) })
-	requireEqual(t, "isStored", h.isStored(object), false)
+	require.Equal(t, "isStored", h.isStored(object), false)
 }
 
 // The server signed a receipt, and stopped before it had the epoch of that save. A recovery then lost the epoch.
@@ -208,14 +209,14 @@ func TestRecoveryKeepsTheUploadsThatALostEpochMayHaveSaved(t *testing.T) {
 	for range 3 {
 		h.ledger.Advance()
 	}
-	waitUntil(t, "the orphan of the new generation is deleted", func() bool { return !h.isStored(objects[1]) })
-	requireEqual(t, "isStored", h.isStored(objects[0]), true)
+	require.WaitUntil(t, waitTimeout, "the orphan of the new generation is deleted", func() bool { return !h.isStored(objects[1]) })
+	require.Equal(t, "isStored", h.isStored(objects[0]), true)
 
 	h.stop()
 	expiredAt := time.Now().Add(-2 * time.Hour)
 	for _, path := range append(h.listPins(), h.formatPath("objects", objects[0])) {
-		requireError(t, os.Chtimes(path, expiredAt, expiredAt), nil)
+		require.ErrorIs(t, os.Chtimes(path, expiredAt, expiredAt), nil)
 	}
 	h.start()
-	waitUntil(t, "the retention period has ended", func() bool { return !h.isStored(objects[0]) })
+	require.WaitUntil(t, waitTimeout, "the retention period has ended", func() bool { return !h.isStored(objects[0]) })
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestOnlyCompleteAssignedShardsAreClaimed(t *testing.T) {
@@ -24,16 +25,16 @@ func TestOnlyCompleteAssignedShardsAreClaimed(t *testing.T) {
 	objects := h.newObjects(3, 100)
 	h.certify(objects...)
 	h.start()
-	waitUntil(t, "every shard was scanned", func() bool {
+	require.WaitUntil(t, waitTimeout, "every shard was scanned", func() bool {
 		return h.Inventory().Epoch == 1 && len(h.IncompleteShards()) > 0 && h.Inventory().Shards.Len()+len(h.IncompleteShards()) == 16
 	})
-	requireEqual(t, "covered", h.countCovered(objects...), 0)
-	requireEqual(t, "fetched", len(h.repair(objects...)), 3)
+	require.Equal(t, "covered", h.countCovered(objects...), 0)
+	require.Equal(t, "fetched", len(h.repair(objects...)), 3)
 
 	// Of the unassigned shards, only those with objects stay claimed.
 	h.SetAssignedShards(attestation.ShardSet{})
-	requireEqual(t, "covered", h.countCovered(objects...), 3)
-	requireEqual(t, "claimed shards", h.Inventory().Shards.Equal(attestation.NewShardSet(h.SurplusShards()...)), true)
+	require.Equal(t, "covered", h.countCovered(objects...), 3)
+	require.Equal(t, "claimed shards", h.Inventory().Shards.Equal(attestation.NewShardSet(h.SurplusShards()...)), true)
 }
 
 func TestUnfetchedAdditionsAreNeverCovered(t *testing.T) {
@@ -45,7 +46,7 @@ func TestUnfetchedAdditionsAreNeverCovered(t *testing.T) {
 		changes := h.Changes()
 		absent := h.newObjects(count, 10)
 		h.certify(absent...)
-		waitUntil(t, "the additions were seen", func() bool { return len(h.IncompleteShards()) > 0 })
+		require.WaitUntil(t, waitTimeout, "the additions were seen", func() bool { return len(h.IncompleteShards()) > 0 })
 		later := h.newObjects(2, 10)
 		h.upload(later...)
 		h.certify(later...)
@@ -53,14 +54,14 @@ func TestUnfetchedAdditionsAreNeverCovered(t *testing.T) {
 		// Fetch all but one object of each shard: the claim must stay true at every step.
 		for _, shard := range h.IncompleteShards() {
 			missing, err := h.MissingObjects(shard, count)
-			requireError(t, err, nil)
-			requireError(t, h.Store(t.Context(), slices.Values(missing[min(1, len(missing)):]), h.openContents), nil)
+			require.ErrorIs(t, err, nil)
+			require.ErrorIs(t, h.Store(t.Context(), slices.Values(missing[min(1, len(missing)):]), h.openContents), nil)
 			unfetched := slices.DeleteFunc(slices.Clone(absent), h.isStored)
-			requireEqual(t, "covered absent objects", h.countCovered(unfetched...), 0)
-			requireEqual(t, "covered old objects", h.countCovered(old...), len(old))
+			require.Equal(t, "covered absent objects", h.countCovered(unfetched...), 0)
+			require.Equal(t, "covered old objects", h.countCovered(old...), len(old))
 		}
 		h.repair(slices.Concat(absent, later)...)
-		requireEqual(t, "retraction", (<-changes).Retraction, false)
+		require.Equal(t, "retraction", (<-changes).Retraction, false)
 	}
 }
 
@@ -71,7 +72,7 @@ func TestObjectStoredDuringAScanIsNotRetracted(t *testing.T) {
 	absent := slices.DeleteFunc(h.newObjects(20, 10), func(object content.Object) bool { return h.getShard(object) == 1 })[:2]
 	slices.SortFunc(absent, func(a, b content.Object) int { return slices.Compare(a.ID[:], b.ID[:]) })
 	h.certify(absent...)
-	waitUntil(t, "both are listed", func() bool { return len(h.Inventory().Missing) == 2 })
+	require.WaitUntil(t, waitTimeout, "both are listed", func() bool { return len(h.Inventory().Missing) == 2 })
 	h.stop()
 	// The scan has passed the first object when it reaches the second.
 	disk.SetHook(func(_, path string) error {
@@ -82,9 +83,9 @@ func TestObjectStoredDuringAScanIsNotRetracted(t *testing.T) {
 	})
 	changes := h.Changes()
 	_, err := h.MissingObjects(0, 10)
-	requireError(t, err, nil)
-	requireEqual(t, "covered", [2]int{h.countCovered(absent[0]), h.countCovered(absent[1])}, [2]int{1, 0})
-	requireEqual(t, "retraction", (<-changes).Retraction, false)
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "covered", [2]int{h.countCovered(absent[0]), h.countCovered(absent[1])}, [2]int{1, 0})
+	require.Equal(t, "retraction", (<-changes).Retraction, false)
 }
 
 func TestUnobtainableFilesCostNoOtherClaim(t *testing.T) {
@@ -95,8 +96,8 @@ func TestUnobtainableFilesCostNoOtherClaim(t *testing.T) {
 	h.certify(unobtainable...)
 	newer := h.publish(20, 10)
 	for range 2 {
-		requireEqual(t, "covered stored objects", h.countCovered(slices.Concat(older, newer)...), len(older)+len(newer))
-		requireEqual(t, "covered absent objects", h.countCovered(unobtainable...), 0)
+		require.Equal(t, "covered stored objects", h.countCovered(slices.Concat(older, newer)...), len(older)+len(newer))
+		require.Equal(t, "covered absent objects", h.countCovered(unobtainable...), 0)
 		h.open()
 	}
 }
@@ -108,13 +109,13 @@ func TestLaggingInventoryHidesARepairedCopy(t *testing.T) {
 	added := h.newObjects(2*attestation.MaxMissingCount, 100)
 	h.certify(added...)
 	shard := h.getShard(added[0])
-	waitUntil(t, "the shard is repaired", func() bool {
+	require.WaitUntil(t, waitTimeout, "the shard is repaired", func() bool {
 		missing, err := h.MissingObjects(shard, len(added))
-		requireError(t, errors.Join(err, h.Store(t.Context(), slices.Values(missing), h.openContents)), nil)
+		require.ErrorIs(t, errors.Join(err, h.Store(t.Context(), slices.Values(missing), h.openContents)), nil)
 		return len(missing) == 0 && h.isStored(added[0])
 	})
 	h.waitForCoverage(true, added[0])
-	requireEqual(t, "covered absent objects", h.countCovered(slices.DeleteFunc(added, h.isStored)...), 0)
+	require.Equal(t, "covered absent objects", h.countCovered(slices.DeleteFunc(added, h.isStored)...), 0)
 }
 
 func TestRetiredObjectStopsBeingMissing(t *testing.T) {
@@ -123,10 +124,10 @@ func TestRetiredObjectStopsBeingMissing(t *testing.T) {
 	h.start().publish(150, 10)
 	object := h.newObjects(1, 10)[0]
 	h.certify(object)
-	waitUntil(t, "it is listed", func() bool { return len(h.Inventory().Missing) == 1 })
+	require.WaitUntil(t, waitTimeout, "it is listed", func() bool { return len(h.Inventory().Missing) == 1 })
 	h.ledger.Retire("test", object.ID.String())
-	requireEqual(t, "fetched", len(h.repair()), 0)
-	requireEqual(t, "listed", len(h.Inventory().Missing)+len(h.IncompleteShards()), 0)
+	require.Equal(t, "fetched", len(h.repair()), 0)
+	require.Equal(t, "listed", len(h.Inventory().Missing)+len(h.IncompleteShards()), 0)
 }
 
 func TestStoreKeepsWhatSucceeded(t *testing.T) {
@@ -141,15 +142,15 @@ func TestStoreKeepsWhatSucceeded(t *testing.T) {
 		}
 		return h.openContents(object)
 	})
-	requireError(t, err, failure)
-	requireEqual(t, "stored", [3]bool{h.isStored(objects[0]), h.isStored(objects[1]), h.isStored(objects[2])}, [3]bool{false, false, true})
+	require.ErrorIs(t, err, failure)
+	require.Equal(t, "stored", [3]bool{h.isStored(objects[0]), h.isStored(objects[1]), h.isStored(objects[2])}, [3]bool{false, false, true})
 }
 
 func TestRestartClaimsAtOnceWithoutAWalk(t *testing.T) {
 	h := newHarness(t)
 	disk := h.useMemoryDisk(objectstoretest.NewDisk())
 	objects := h.start().publish(50, 100)
-	waitUntil(t, "the usage is saved", func() bool {
+	require.WaitUntil(t, waitTimeout, "the usage is saved", func() bool {
 		config := h.config
 		config.FileSystem = disk.Crash(0, 0)
 		service, err := holdings.New(config)
@@ -165,8 +166,8 @@ func TestRestartClaimsAtOnceWithoutAWalk(t *testing.T) {
 		return nil
 	})
 	h.open()
-	requireEqual(t, "covered", h.countCovered(objects...), len(objects))
-	requireEqual(t, "accesses to objects", accessCount.Load(), 0)
+	require.Equal(t, "covered", h.countCovered(objects...), len(objects))
+	require.Equal(t, "accesses to objects", accessCount.Load(), 0)
 }
 
 func TestLostOrDamagedStateIsRebuiltWithoutFetching(t *testing.T) {
@@ -176,9 +177,9 @@ func TestLostOrDamagedStateIsRebuiltWithoutFetching(t *testing.T) {
 	statePath := filepath.Join(h.config.DataDirectory, "holdings.state")
 	for _, damage := range []func() error{func() error { return os.Truncate(statePath, 60) }, func() error { return os.Remove(statePath) }} {
 		h.stop()
-		requireError(t, damage(), nil)
-		requireEqual(t, "fetched", len(h.start().repair(objects...)), 0)
-		waitUntil(t, "the usage is recounted", func() bool { return h.Usage().UsedBytes == expectedBytes })
+		require.ErrorIs(t, damage(), nil)
+		require.Equal(t, "fetched", len(h.start().repair(objects...)), 0)
+		require.WaitUntil(t, waitTimeout, "the usage is recounted", func() bool { return h.Usage().UsedBytes == expectedBytes })
 	}
 }
 
@@ -198,18 +199,18 @@ func TestEmptyLedgerDeletesNothingAndCapsTheEpoch(t *testing.T) {
 	for range 3 {
 		h.ledger.Advance() // The pin expires.
 	}
-	waitUntil(t, "the pin is gone", func() bool {
+	require.WaitUntil(t, waitTimeout, "the pin is gone", func() bool {
 		names, _ := os.ReadDir(filepath.Join(h.config.DataDirectory, "pins"))
 		return len(names) == 0
 	})
 	h.stop()
-	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
+	require.ErrorIs(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
 	h.config.Ledger = ledgertest.Open(t, h.archive)
-	requireError(t, h.start().Scrub(t.Context()), nil)
-	requireEqual(t, "epoch", h.Inventory().Epoch, 0)
+	require.ErrorIs(t, h.start().Scrub(t.Context()), nil)
+	require.Equal(t, "epoch", h.Inventory().Epoch, 0)
 	h.config.Ledger = h.ledger
-	requireEqual(t, "fetched", len(h.start().repair(objects...)), 0)
+	require.Equal(t, "fetched", len(h.start().repair(objects...)), 0)
 
 	h.config.Ledger = ledgertest.Open(t, h.archive)
-	requireEqual(t, "epoch with a newer saved state", h.start().Inventory().Epoch, 0)
+	require.Equal(t, "epoch with a newer saved state", h.start().Inventory().Epoch, 0)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestCopiesOfLinksLeaveSpaceForUploads(t *testing.T) {
@@ -17,14 +18,14 @@ func TestCopiesOfLinksLeaveSpaceForUploads(t *testing.T) {
 	root := t.TempDir()
 	objects := slices.DeleteFunc(h.newObjects(60, 100_000), func(object content.Object) bool { return h.getShard(object) != 0 })[:12]
 	for _, object := range objects {
-		requireError(t, os.WriteFile(filepath.Join(root, object.ID.String()), h.contents[object.ID], 0o644), nil)
+		require.ErrorIs(t, os.WriteFile(filepath.Join(root, object.ID.String()), h.contents[object.ID], 0o644), nil)
 	}
 	h.certify(objects...)
 	h.config.AdoptDirectories, h.config.QuotaBytes = []string{root}, 1_000_000
 	h.start().waitForCoverage(true, objects...)
 	requireOutcome := func(description string, urgent attestation.ShardSet, expectedCopyCount int) {
 		t.Helper()
-		waitUntil(t, description, func() bool {
+		require.WaitUntil(t, waitTimeout, description, func() bool {
 			h.SetOwnCopyShards(h.getAllShards(), urgent)
 			flags := h.ShardFlags()
 			return flags.Oversized.Contains(0) == (expectedCopyCount == 0) && flags.Linked.Contains(0) == (expectedCopyCount == 0)
@@ -33,8 +34,8 @@ func TestCopiesOfLinksLeaveSpaceForUploads(t *testing.T) {
 			_, err := os.Readlink(h.formatPath("objects", object))
 			return err == nil
 		})
-		requireEqual(t, "copyCount", len(copies), expectedCopyCount)
-		requireEqual(t, "isFull", h.IsFull(), false)
+		require.Equal(t, "copyCount", len(copies), expectedCopyCount)
+		require.Equal(t, "isFull", h.IsFull(), false)
 	}
 	requireOutcome("a shard above the quota is declined", h.getAllShards(), 0)
 
@@ -58,7 +59,7 @@ func TestFirstCopiesPrecedeOthersAndKeepTheirSpace(t *testing.T) {
 				return remainingCounts[h.getShard(object)] < 0
 			})
 			for _, object := range objects {
-				requireError(t, os.WriteFile(filepath.Join(root, object.ID.String()), h.contents[object.ID], 0o644), nil)
+				require.ErrorIs(t, os.WriteFile(filepath.Join(root, object.ID.String()), h.contents[object.ID], 0o644), nil)
 			}
 			h.certify(objects...)
 			h.config.AdoptDirectories, h.config.QuotaBytes = []string{root}, 1_100_000
@@ -66,7 +67,7 @@ func TestFirstCopiesPrecedeOthersAndKeepTheirSpace(t *testing.T) {
 			waitForCopy := func(shard uint32, first []uint32) {
 				t.Helper()
 				h.SetFirstCopyShards(first, attestation.NewShardSet(1))
-				waitUntil(t, "the shard is copied or declined", func() bool {
+				require.WaitUntil(t, waitTimeout, "the shard is copied or declined", func() bool {
 					h.SetOwnCopyShards(h.getAllShards(), attestation.ShardSet{})
 					flags := h.ShardFlags()
 					return !flags.Linked.Contains(shard) || flags.Oversized.Contains(shard)
@@ -74,7 +75,7 @@ func TestFirstCopiesPrecedeOthersAndKeepTheirSpace(t *testing.T) {
 			}
 			waitForCopy(2, first)
 			waitForCopy(1, []uint32{1})
-			requireEqual(t, "linked shards", h.ShardFlags().Linked.Equal(attestation.NewShardSet(0)), true)
+			require.Equal(t, "linked shards", h.ShardFlags().Linked.Equal(attestation.NewShardSet(0)), true)
 		})
 	}
 }

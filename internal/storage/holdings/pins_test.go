@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // uploadWithCondition uploads object for a receipt that outlasts the test's epochs.
@@ -18,7 +19,7 @@ func (h *harness) uploadWithCondition(object content.Object, condition changeset
 	offer := h.newOffer(object)
 	offer.LastValidEpoch, offer.Condition = h.config.Policy.ValidEpochCount, condition
 	_, result := h.post(h.encodeUpload(h.archive.PublisherKey, offer, 0))
-	requireEqual(h.t, "hasReceipt", result.Receipt != nil, true)
+	require.Equal(h.t, "hasReceipt", result.Receipt != nil, true)
 }
 
 // The object is certified and has enough other holders, and its receipt has not expired.
@@ -34,10 +35,10 @@ func TestPinnedCopyMakesNoRoomForARepair(t *testing.T) {
 			h.certify(object)
 			h.waitForCoverage(true, object)
 			h.SetAssignedShards(attestation.ShardSet{})
-			waitUntil(t, "the shard is retracted", func() bool { return h.RetractSurplus(h.getShard(object)) })
-			waitUntil(t, "the displaced shard is empty", func() bool {
+			require.WaitUntil(t, waitTimeout, "the shard is retracted", func() bool { return h.RetractSurplus(h.getShard(object)) })
+			require.WaitUntil(t, waitTimeout, "the displaced shard is empty", func() bool {
 				isEmpty, err := h.DeleteRetracted(h.getShard(object), isAlwaysSafe)
-				requireError(t, err, nil)
+				require.ErrorIs(t, err, nil)
 				return isEmpty
 			})
 		})
@@ -53,13 +54,13 @@ func TestPinLastsWhileALaterEpochCanUseItsReceipt(t *testing.T) {
 	h.uploadWithCondition(objects[2], changeset.Condition{Path: "existing", Prior: changeset.Version{AddedEpoch: 5}}) // The server is behind.
 	h.uploadWithCondition(objects[3], changeset.Condition{Path: "existing"})
 	h.certify(objects...) // At other paths.
-	waitUntil(t, "the decided pin has ended", func() bool { return len(h.listPins()) < len(objects) })
+	require.WaitUntil(t, waitTimeout, "the decided pin has ended", func() bool { return len(h.listPins()) < len(objects) })
 	time.Sleep(2 * (h.config.Policy.ReceiptGracePeriod + h.config.Policy.PassLifetime))
-	requireEqual(t, "pinCount", len(h.listPins()), len(objects)-1)
+	require.Equal(t, "pinCount", len(h.listPins()), len(objects)-1)
 	pinCounts, err := h.CountPins()
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	for _, object := range objects[:3] {
-		requireEqual(t, "isPinned", pinCounts[h.getShard(object)] > 0, true)
+		require.Equal(t, "isPinned", pinCounts[h.getShard(object)] > 0, true)
 	}
 }
 
@@ -69,18 +70,18 @@ func TestMovedPinsExpireOnlyAfterTheyAreRestored(t *testing.T) {
 	h.upload(objects[0])
 	h.stop()
 	directory := filepath.Join(h.config.DataDirectory, "abandoned", "pins")
-	requireError(t, os.Mkdir(filepath.Dir(directory), 0o755), nil)
+	require.ErrorIs(t, os.Mkdir(filepath.Dir(directory), 0o755), nil)
 	for range 2 {
-		requireError(t, objectstore.MovePins(h.config.DataDirectory, directory), nil)
+		require.ErrorIs(t, objectstore.MovePins(h.config.DataDirectory, directory), nil)
 	}
 	h.start().upload(objects[1])
 	for range 3 {
 		h.ledger.Advance()
 	}
-	waitUntil(t, "the later orphan is deleted", func() bool { return !h.isStored(objects[1]) })
-	requireEqual(t, "isStored", h.isStored(objects[0]), true)
-	requireError(t, h.RestorePins(directory), nil)
-	waitUntil(t, "the earlier orphan is deleted", func() bool { return !h.isStored(objects[0]) })
+	require.WaitUntil(t, waitTimeout, "the later orphan is deleted", func() bool { return !h.isStored(objects[1]) })
+	require.Equal(t, "isStored", h.isStored(objects[0]), true)
+	require.ErrorIs(t, h.RestorePins(directory), nil)
+	require.WaitUntil(t, waitTimeout, "the earlier orphan is deleted", func() bool { return !h.isStored(objects[0]) })
 }
 
 func TestAbandonedLedgerPostponesTheEndOfRetention(t *testing.T) {
@@ -92,16 +93,16 @@ func TestAbandonedLedgerPostponesTheEndOfRetention(t *testing.T) {
 	h.ledger.Retire("test", object.ID.String())
 	h.open()
 	record, _, err := h.ledger.LookupID(object.ID)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	isExpired := func() bool {
 		result, err := h.IsPastRetention(record)
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		return result
 	}
 	hasAbandonedLedger = false
-	waitUntil(t, "the retention has ended", func() bool { return h.ledger.Advance() != nil && isExpired() })
+	require.WaitUntil(t, waitTimeout, "the retention has ended", func() bool { return h.ledger.Advance() != nil && isExpired() })
 	hasAbandonedLedger = true
-	requireEqual(t, "isExpired", isExpired(), false)
+	require.Equal(t, "isExpired", isExpired(), false)
 }
 
 func TestPurgeDeletesAnObjectThatAnAbandonedLedgerPins(t *testing.T) {
@@ -110,8 +111,8 @@ func TestPurgeDeletesAnObjectThatAnAbandonedLedgerPins(t *testing.T) {
 	secret := h.start().publish(1, 100)[0]
 	h.stop()
 	directory := filepath.Join(t.TempDir(), "pins")
-	requireError(t, objectstore.MovePins(h.config.DataDirectory, directory), nil)
-	requireEqual(t, "isStored", h.start().isStored(secret), true)
+	require.ErrorIs(t, objectstore.MovePins(h.config.DataDirectory, directory), nil)
+	require.Equal(t, "isStored", h.start().isStored(secret), true)
 	h.purge(secret, 1)
-	waitUntil(t, "the purged object is deleted", func() bool { return !h.isStored(secret) })
+	require.WaitUntil(t, waitTimeout, "the purged object is deleted", func() bool { return !h.isStored(secret) })
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestFullServerStopsListingRetiredFiles(t *testing.T) {
@@ -22,15 +23,15 @@ func TestFullServerStopsListingRetiredFiles(t *testing.T) {
 		disk := h.useMemoryDisk(objectstoretest.NewDisk())
 		h.start().publish(100, 100)
 		disk.AvailableBytes.Store(0)
-		waitUntil(t, "the server is full", h.IsFull)
+		require.WaitUntil(t, waitTimeout, "the server is full", h.IsFull)
 		absent, paths := h.newObjects(absentCount, 10), []string(nil)
 		h.certify(absent...)
-		waitUntil(t, "the files are missing", func() bool { return len(h.IncompleteShards()) > 8 })
+		require.WaitUntil(t, waitTimeout, "the files are missing", func() bool { return len(h.IncompleteShards()) > 8 })
 		for _, object := range absent {
 			paths = append(paths, object.ID.String())
 		}
 		epoch := h.ledger.Retire("test", paths...).Header.Epoch
-		waitUntil(t, "nothing is missing", func() bool { return len(h.IncompleteShards()) == 0 && h.Inventory().Epoch == epoch })
+		require.WaitUntil(t, waitTimeout, "nothing is missing", func() bool { return len(h.IncompleteShards()) == 0 && h.Inventory().Epoch == epoch })
 	}
 }
 
@@ -42,9 +43,9 @@ func TestInterruptedUploadYieldsItsSpaceToARepair(t *testing.T) {
 	small := h.newObjects(1, 100)
 	h.certify(small...)
 	h.repair(small...)
-	requireEqual(t, "isFull", h.IsFull(), false)
+	require.Equal(t, "isFull", h.IsFull(), false)
 	_, result := h.postPart("resume", object, 0, 0)
-	requireEqual(t, "offset while the space is not needed", result.Offsets[0], 1000)
+	require.Equal(t, "offset while the space is not needed", result.Offsets[0], 1000)
 
 	large := h.newObjects(1, largeSize)
 	h.certify(large...)
@@ -56,8 +57,8 @@ func TestUploadThatIsInterruptedAfterTheStopKeepsNoSpace(t *testing.T) {
 	object := h.newObjects(1, resumableSize)[0]
 	h.stop()
 	status, _ := h.postPart("resume", object, 0, 1000)
-	requireEqual(t, "status", status, http.StatusBadRequest)
-	requireEqual(t, "usedBytes, which is the pin", h.Usage().UsedBytes, objectstore.Footprint(0))
+	require.Equal(t, "status", status, http.StatusBadRequest)
+	require.Equal(t, "usedBytes, which is the pin", h.Usage().UsedBytes, objectstore.Footprint(0))
 }
 
 func TestDamagedFileIsRepairedWithoutSpaceForASecondCopy(t *testing.T) {
@@ -70,14 +71,14 @@ func TestDamagedFileIsRepairedWithoutSpaceForASecondCopy(t *testing.T) {
 		h.config.QuotaBytes = largeSize * 3 / 2
 		object := h.start().publish(1, largeSize)[0]
 		expectedBytes := h.Usage().UsedBytes
-		requireError(t, os.WriteFile(h.formatPath("objects", object), damage(slices.Clone(h.contents[object.ID])), 0o644), nil)
-		requireError(t, h.Scrub(t.Context()), nil)
+		require.ErrorIs(t, os.WriteFile(h.formatPath("objects", object), damage(slices.Clone(h.contents[object.ID])), 0o644), nil)
+		require.ErrorIs(t, h.Scrub(t.Context()), nil)
 		h.waitForCoverage(false, object)
 		h.repair(object)
 		stored, err := os.ReadFile(h.formatPath("objects", object))
-		requireError(t, err, nil)
-		requireEqual(t, name+": stored object", content.DescribeBytes(stored), object)
-		requireEqual(t, name+": usedBytes", h.Usage().UsedBytes, expectedBytes)
+		require.ErrorIs(t, err, nil)
+		require.Equal(t, name+": stored object", content.DescribeBytes(stored), object)
+		require.Equal(t, name+": usedBytes", h.Usage().UsedBytes, expectedBytes)
 	}
 }
 
@@ -93,7 +94,7 @@ func TestSurplusOutlastsADelayWhoseLifetimeOverflows(t *testing.T) {
 		h.SetReleasableShards(h.getAllShards(), func(content.ID) bool { return true })
 		time.Sleep(h.config.Policy.RetractionDelay)
 	}
-	requireEqual(t, "isStored", h.isStored(objects[0]), true)
+	require.Equal(t, "isStored", h.isStored(objects[0]), true)
 }
 
 func TestDisplacementDeletesOnlyRetractedAndSafeObjects(t *testing.T) {
@@ -105,13 +106,13 @@ func TestDisplacementDeletesOnlyRetractedAndSafeObjects(t *testing.T) {
 	requireDeletion := func(description string, isSafe, expected bool) {
 		t.Helper()
 		isEmpty, err := h.DeleteRetracted(shard, func(content.ID) bool { return isSafe })
-		requireError(t, err, nil)
-		requireEqual(t, description, [2]bool{isEmpty, !h.isStored(object)}, [2]bool{expected, expected})
+		require.ErrorIs(t, err, nil)
+		require.Equal(t, description, [2]bool{isEmpty, !h.isStored(object)}, [2]bool{expected, expected})
 	}
-	requireEqual(t, "an assigned shard is retracted", h.RetractSurplus(shard), false)
+	require.Equal(t, "an assigned shard is retracted", h.RetractSurplus(shard), false)
 	h.SetAssignedShards(attestation.ShardSet{})
 	requireDeletion("deleted while it is claimed", true, false)
-	requireEqual(t, "a surplus shard is retracted", h.RetractSurplus(shard), true)
+	require.Equal(t, "a surplus shard is retracted", h.RetractSurplus(shard), true)
 	requireDeletion("deleted without other holders", false, false)
 	requireDeletion("deleted", true, true)
 }
@@ -121,10 +122,10 @@ func TestLinkThatNoSettingNamesIsNoOwnCopy(t *testing.T) {
 	object := h.publish(1, 100)[0]
 	h.stop()
 	path, target := h.formatPath("objects", object), filepath.Join(t.TempDir(), "file")
-	requireError(t, errors.Join(os.Rename(path, target), os.Symlink(target, path), os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state"))), nil)
+	require.ErrorIs(t, errors.Join(os.Rename(path, target), os.Symlink(target, path), os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state"))), nil)
 	h.start().waitForCoverage(true, object)
-	requireEqual(t, "isLinked", h.ShardFlags().Linked.Contains(h.getShard(object)), true)
-	requireEqual(t, "isLinked after a restart", h.start().ShardFlags().Linked.Contains(h.getShard(object)), true)
+	require.Equal(t, "isLinked", h.ShardFlags().Linked.Contains(h.getShard(object)), true)
+	require.Equal(t, "isLinked after a restart", h.start().ShardFlags().Linked.Contains(h.getShard(object)), true)
 }
 
 func TestEvictionDeletesQuarantinedCopies(t *testing.T) {
@@ -134,12 +135,12 @@ func TestEvictionDeletesQuarantinedCopies(t *testing.T) {
 	object := h.start().newObjects(1, 100)[0]
 	h.certify(object)
 	h.repair(object)
-	requireError(t, os.WriteFile(h.formatPath("objects", object), make([]byte, 100), 0o644), nil)
-	requireError(t, h.Scrub(t.Context()), nil)
+	require.ErrorIs(t, os.WriteFile(h.formatPath("objects", object), make([]byte, 100), 0o644), nil)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
 	_, err := os.Stat(h.formatPath("quarantine", object))
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	h.SetAssignedShards(attestation.ShardSet{})
-	waitUntil(t, "the quarantined copy is deleted", func() bool {
+	require.WaitUntil(t, waitTimeout, "the quarantined copy is deleted", func() bool {
 		h.SetReleasableShards(h.getAllShards(), func(content.ID) bool { return true })
 		_, err := os.Stat(h.formatPath("quarantine", object))
 		return errors.Is(err, os.ErrNotExist)
@@ -151,6 +152,6 @@ func TestInterruptedUploadYieldsTheLastByteToAnotherUpload(t *testing.T) {
 	h.config.QuotaBytes = objectstore.Footprint(resumableSize) + objectstore.Footprint(0)
 	h.open() // A running collector would also free the space, at any time.
 	h.postPart("resume", h.newObjects(1, resumableSize)[0], 0, 1000)
-	requireEqual(t, "availableBytes", h.Usage().AvailableBytes, 0)
+	require.Equal(t, "availableBytes", h.Usage().AvailableBytes, 0)
 	h.upload(h.newObjects(1, 100)...)
 }

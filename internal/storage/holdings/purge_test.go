@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // purge retires and purges an object that was certified in addedEpoch.
@@ -29,14 +30,14 @@ func TestPurgeDeletesBytesThatARunningUploadHasPinned(t *testing.T) {
 	body := h.encodeFullUpload(secret, h.newObjects(1, 100)[0])
 	purge := callbackReader(func() {
 		h.purge(secret, 1)
-		waitUntil(t, "the object is deleted during the upload", func() bool { return !h.isStored(secret) })
+		require.WaitUntil(t, waitTimeout, "the object is deleted during the upload", func() bool { return !h.isStored(secret) })
 	})
 	response := httptest.NewRecorder()
 	h.ServeHTTP(response, httptest.NewRequest(http.MethodPost, protocol.UploadRoute,
 		io.MultiReader(bytes.NewReader(body[:len(body)-50]), purge, bytes.NewReader(body[len(body)-50:]))))
 	result, err := signing.Decode[protocol.UploadResult](response.Body.Bytes())
-	requireError(t, err, nil)
-	requireEqual(t, "purged and receipt", fmt.Sprint(result.Purged, result.Receipt), "[0] <nil>")
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "purged and receipt", fmt.Sprint(result.Purged, result.Receipt), "[0] <nil>")
 }
 
 func TestPurgeDeletesTheTemporaryFileOfARunningRepair(t *testing.T) {
@@ -46,14 +47,14 @@ func TestPurgeDeletesTheTemporaryFileOfARunningRepair(t *testing.T) {
 	_ = h.Store(t.Context(), slices.Values(objects), func(object content.Object) (io.ReadCloser, error) { // The purge fails it.
 		if object == objects[1] {
 			h.purge(objects[0], 1)
-			waitUntil(t, "the temporary file is deleted", func() bool {
+			require.WaitUntil(t, waitTimeout, "the temporary file is deleted", func() bool {
 				entries, err := os.ReadDir(filepath.Join(h.config.DataDirectory, "temporary"))
 				return err == nil && len(entries) == 0
 			})
 		}
 		return h.openContents(object)
 	})
-	requireEqual(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{false, true})
+	require.Equal(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{false, true})
 	h.repair(objects[1])
 }
 
@@ -63,8 +64,8 @@ func TestRepairThatAPurgeOvertakesLeavesNoBytes(t *testing.T) {
 	object := h.newObjects(1, 100)[0]
 	h.certify(object)
 	h.purge(object, 1)
-	requireError(t, h.Store(t.Context(), slices.Values([]content.Object{object}), h.openContents), nil)
-	requireEqual(t, "isStored", h.isStored(object), false)
+	require.ErrorIs(t, h.Store(t.Context(), slices.Values([]content.Object{object}), h.openContents), nil)
+	require.Equal(t, "isStored", h.isStored(object), false)
 }
 
 func TestLedgerThatHasNotCaughtUpDeletesNothing(t *testing.T) {
@@ -74,11 +75,11 @@ func TestLedgerThatHasNotCaughtUpDeletesNothing(t *testing.T) {
 	h.purge(object, 1) // A later epoch may have published it again.
 	ready := make(chan struct{})
 	h.config.Ready = ready
-	requireError(t, h.start().Scrub(t.Context()), nil)
+	require.ErrorIs(t, h.start().Scrub(t.Context()), nil)
 	time.Sleep(10 * h.config.Policy.AttestationInterval) // Many runs of the collector.
-	requireEqual(t, "isStored", h.isStored(object), true)
+	require.Equal(t, "isStored", h.isStored(object), true)
 	close(ready)
-	waitUntil(t, "the object is deleted", func() bool { return !h.isStored(object) })
+	require.WaitUntil(t, waitTimeout, "the object is deleted", func() bool { return !h.isStored(object) })
 }
 
 func TestPurgedBytesAreDeletedAsSoonAsTheLedgerHasCaughtUp(t *testing.T) {
@@ -91,5 +92,5 @@ func TestPurgedBytesAreDeletedAsSoonAsTheLedgerHasCaughtUp(t *testing.T) {
 	h.start()
 	time.Sleep(500 * time.Millisecond) // The first pass of the collector precedes Ready.
 	close(ready)
-	waitUntil(t, "the object is deleted", func() bool { return !h.isStored(object) })
+	require.WaitUntil(t, waitTimeout, "the object is deleted", func() bool { return !h.isStored(object) })
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // Two publishers hold the same receipt. The second submits it after the first is certified, and the shard is displaced.
@@ -23,11 +24,11 @@ func TestReceiptOfACertifiedUploadCanSaveAnotherPath(t *testing.T) {
 	save("first")
 	h.waitForCoverage(true, object)
 	h.SetAssignedShards(attestation.ShardSet{})
-	waitUntil(t, "the shard is retracted", func() bool { return h.RetractSurplus(h.getShard(object)) })
+	require.WaitUntil(t, waitTimeout, "the shard is retracted", func() bool { return h.RetractSurplus(h.getShard(object)) })
 	_, err := h.DeleteRetracted(h.getShard(object), isAlwaysSafe)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	save("second")
 	_, isSaved, err := h.ledger.Tree().Latest("second")
-	requireError(t, err, nil)
-	requireEqual(t, "isSaved and isStored", [2]bool{isSaved, h.isStored(object)}, [2]bool{true, true})
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "isSaved and isStored", [2]bool{isSaved, h.isStored(object)}, [2]bool{true, true})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // A full server is assigned no shard that it has retracted. The losses exceed what an inventory lists.
@@ -22,21 +23,21 @@ func TestUnassignedShardIsClaimedAgainOnceItsLostFilesReturn(t *testing.T) {
 			objects := h.publish(2*attestation.MaxMissingCount, 100)
 			h.SetAssignedShards(attestation.ShardSet{})
 			directory, moved := filepath.Join(h.config.DataDirectory, "objects"), filepath.Join(t.TempDir(), "objects")
-			requireError(t, errors.Join(os.Rename(directory, moved), h.Scrub(t.Context())), nil)
+			require.ErrorIs(t, errors.Join(os.Rename(directory, moved), h.Scrub(t.Context())), nil)
 			unclaimed := slices.Collect(h.getAllShards().Subtract(h.Inventory().Shards).All())
 			released := unclaimed[0]
 			h.SetReleasableShards(attestation.NewShardSet(released), func(content.ID) bool { return false })
 			if restarts {
 				h.stop()
 			}
-			requireError(t, os.Rename(moved, directory), nil)
+			require.ErrorIs(t, os.Rename(moved, directory), nil)
 			if restarts {
 				h.startUnassigned()
 			} else {
-				requireError(t, h.Scrub(t.Context()), nil)
+				require.ErrorIs(t, h.Scrub(t.Context()), nil)
 			}
 			h.waitForCoverage(true, slices.DeleteFunc(objects, func(object content.Object) bool { return h.getShard(object) == released })...)
-			requireEqual(t, "the released shard is claimed", h.Inventory().Shards.Contains(released), false)
+			require.Equal(t, "the released shard is claimed", h.Inventory().Shards.Contains(released), false)
 		})
 	}
 }
@@ -46,11 +47,11 @@ func (h *harness) returnAfterGrowth(addedCount int) []content.Object {
 	objects := h.publish(2*attestation.MaxMissingCount, 100)
 	h.SetAssignedShards(attestation.ShardSet{})
 	directory, moved := filepath.Join(h.config.DataDirectory, "objects"), filepath.Join(h.t.TempDir(), "objects")
-	requireError(h.t, errors.Join(os.Rename(directory, moved), h.Scrub(h.t.Context())), nil)
+	require.ErrorIs(h.t, errors.Join(os.Rename(directory, moved), h.Scrub(h.t.Context())), nil)
 	claimed := h.Inventory().Shards
 	h.certify(slices.DeleteFunc(h.newObjects(addedCount, 100), func(object content.Object) bool { return claimed.Contains(h.getShard(object)) })...)
-	waitUntil(h.t, "the inventory has passed the new files", func() bool { return h.Inventory().Epoch == h.ledger.Current().Header.Epoch })
-	requireError(h.t, errors.Join(os.Rename(moved, directory), h.Scrub(h.t.Context())), nil)
+	require.WaitUntil(h.t, waitTimeout, "the inventory has passed the new files", func() bool { return h.Inventory().Epoch == h.ledger.Current().Header.Epoch })
+	require.ErrorIs(h.t, errors.Join(os.Rename(moved, directory), h.Scrub(h.t.Context())), nil)
 	return objects
 }
 
@@ -81,9 +82,9 @@ func (f *flakyFileSystem) Open(path string) (backend.File, error) {
 func TestOneFailedReadLosesNoState(t *testing.T) {
 	h := newHarness(t).start()
 	objects := h.publish(5, 100)
-	requireError(t, h.SetDraining(true), nil)
+	require.ErrorIs(t, h.SetDraining(true), nil)
 	h.config.FileSystem = &flakyFileSystem{FileSystem: backend.OS}
 	h.open()
-	requireEqual(t, "isDraining", h.IsDraining(), true)
-	requireEqual(t, "coveredCount", h.countCovered(objects...), len(objects))
+	require.Equal(t, "isDraining", h.IsDraining(), true)
+	require.Equal(t, "coveredCount", h.countCovered(objects...), len(objects))
 }

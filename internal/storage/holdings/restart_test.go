@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const partSize = 1_000_001
@@ -27,13 +28,13 @@ func stopWithPart(t *testing.T) (h *harness, object content.Object, path string)
 	h.postPart("resume", object, 0, partSize)
 	h.stop()
 	paths := h.listTemporaryFiles()
-	requireEqual(t, "temporaryFileCount", len(paths), 2)
+	require.Equal(t, "temporaryFileCount", len(paths), 2)
 	return h, object, strings.TrimSuffix(paths[0], ".part")
 }
 
 func (h *harness) listTemporaryFiles() []string {
 	paths, err := filepath.Glob(filepath.Join(h.config.DataDirectory, "temporary", "*"))
-	requireError(h.t, err, nil)
+	require.ErrorIs(h.t, err, nil)
 	return paths
 }
 
@@ -43,23 +44,23 @@ func (h *harness) getResumeOffset(object content.Object) int64 {
 }
 
 func setFileAge(t *testing.T, path string, age time.Duration) {
-	requireError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)), nil)
+	require.ErrorIs(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)), nil)
 }
 
 func TestPartialUploadIsResumedAfterARestart(t *testing.T) {
 	h, object, _ := stopWithPart(t)
-	requireEqual(t, "offset", h.start().getResumeOffset(object), partSize)
+	require.Equal(t, "offset", h.start().getResumeOffset(object), partSize)
 	h.postPart("resume", object, partSize, 2*partSize)
 	offset := h.getResumeOffset(object)
-	requireEqual(t, "hasAdvanced", offset > partSize, true)
-	requireEqual(t, "offset after a second restart", h.start().getResumeOffset(object), offset)
+	require.Equal(t, "hasAdvanced", offset > partSize, true)
+	require.Equal(t, "offset after a second restart", h.start().getResumeOffset(object), offset)
 	_, result := h.postPart("resume", object, offset, object.Size)
-	requireEqual(t, "hasReceipt", result.Receipt != nil, true)
+	require.Equal(t, "hasReceipt", result.Receipt != nil, true)
 	stored, err := os.ReadFile(h.formatPath("objects", object))
-	requireError(t, err, nil)
-	requireEqual(t, "stored object", content.DescribeBytes(stored), object)
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "stored object", content.DescribeBytes(stored), object)
 	h.stop()
-	requireEqual(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
+	require.Equal(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
 }
 
 // smallVolume has capacityBytes for the temporary files, and no reserve.
@@ -83,43 +84,43 @@ func (v smallVolume) DiskSpace(directory string) (availableBytes, totalBytes int
 func TestRestartKeepsAPartOnASmallVolume(t *testing.T) {
 	h, object, path := stopWithPart(t)
 	part, err := os.Open(path) // While it is open, no other file gets its inode.
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	defer func() { _ = part.Close() }()
 	h.config.FileSystem = smallVolume{backend.OS, objectstore.Footprint(object.Size) + partSize/2}
 	for range 2 {
-		requireEqual(t, "offset", h.start().getResumeOffset(object), partSize)
+		require.Equal(t, "offset", h.start().getResumeOffset(object), partSize)
 	}
 	h.waitForCollection()
 	_, result := h.postPart("resume", object, partSize, object.Size)
-	requireEqual(t, "hasReceipt", result.Receipt != nil, true)
+	require.Equal(t, "hasReceipt", result.Receipt != nil, true)
 	partInfo, err := part.Stat()
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	objectInfo, err := os.Stat(h.formatPath("objects", object))
-	requireError(t, err, nil)
-	requireEqual(t, "isSameFile", os.SameFile(partInfo, objectInfo), true)
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "isSameFile", os.SameFile(partInfo, objectInfo), true)
 }
 
 func TestRestartDeletesAPartThatExceedsItsObjectOrVolume(t *testing.T) {
 	for _, hasGrown := range []bool{false, true} {
 		h, object, path := stopWithPart(t)
 		if hasGrown {
-			requireError(t, os.Truncate(path, object.Size+1), nil)
+			require.ErrorIs(t, os.Truncate(path, object.Size+1), nil)
 		} else {
 			h.config.FileSystem = smallVolume{backend.OS, object.Size - partSize/2}
 		}
-		requireEqual(t, "offset", h.start().getResumeOffset(object), 0)
+		require.Equal(t, "offset", h.start().getResumeOffset(object), 0)
 		h.stop()
-		requireEqual(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
+		require.Equal(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
 	}
 }
 
 // A part is not synced, so a power loss can change it. The publisher is not at fault, and starts again.
 func TestDamagedPartGetsNoReceipt(t *testing.T) {
 	h, object, path := stopWithPart(t)
-	requireError(t, os.WriteFile(path, make([]byte, partSize), 0o644), nil)
+	require.ErrorIs(t, os.WriteFile(path, make([]byte, partSize), 0o644), nil)
 	status, _ := h.start().postPart("resume", object, partSize, object.Size)
-	requireEqual(t, "status", status, http.StatusConflict)
-	requireEqual(t, "offset", h.getResumeOffset(object), 0)
+	require.Equal(t, "status", status, http.StatusConflict)
+	require.Equal(t, "offset", h.getResumeOffset(object), 0)
 	h.upload(object)
 }
 
@@ -131,9 +132,9 @@ func TestRestartDeletesAPartThatIsOldOrDoesNotFit(t *testing.T) {
 		} else {
 			h.config.QuotaBytes = object.Size / 2
 		}
-		requireEqual(t, "offset", h.start().getResumeOffset(object), 0)
+		require.Equal(t, "offset", h.start().getResumeOffset(object), 0)
 		h.stop()
-		requireEqual(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
+		require.Equal(t, "temporaryFileCount", len(h.listTemporaryFiles()), 0)
 	}
 }
 
@@ -150,9 +151,9 @@ func TestRestartDoesNotExtendTheRetentionOfOrphans(t *testing.T) {
 		h.ledger.Advance()
 	}
 	h.start()
-	waitUntil(t, "the old orphan is deleted", func() bool { return !h.isStored(objects[2]) })
+	require.WaitUntil(t, waitTimeout, "the old orphan is deleted", func() bool { return !h.isStored(objects[2]) })
 	h.stop()
-	requireEqual(t, "absentCount of the recent upload", len(h.listAbsent(objects[:2])), 0)
+	require.Equal(t, "absentCount of the recent upload", len(h.listAbsent(objects[:2])), 0)
 }
 
 func TestRestartDoesNotExtendTheLifetimeOfSurplusCopies(t *testing.T) {
@@ -162,10 +163,10 @@ func TestRestartDoesNotExtendTheLifetimeOfSurplusCopies(t *testing.T) {
 	restartAndEvict := func(isStillSafe bool) {
 		h.open()
 		h.SetReleasableShards(attestation.NewShardSet(0), func(content.ID) bool { return isStillSafe })
-		requireError(t, h.EvictOnce(t.Context()), nil)
+		require.ErrorIs(t, h.EvictOnce(t.Context()), nil)
 	}
 	restartAndEvict(false)
 	time.Sleep(49 * surplusDelay)
 	restartAndEvict(true)
-	requireEqual(t, "deletedCount", len(h.listAbsent(shards[0])), len(shards[0]))
+	require.Equal(t, "deletedCount", len(h.listAbsent(shards[0])), len(shards[0]))
 }

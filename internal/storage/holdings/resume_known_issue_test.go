@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestKnownIssueOpenRequestHidesTheOffsetOfItsUpload(t *testing.T) {
@@ -19,9 +20,9 @@ func TestKnownIssueOpenRequestHidesTheOffsetOfItsUpload(t *testing.T) {
 	}()
 	_, writeErr := writer.Write(h.encodeFullUpload(object)[:resumableSize/2])
 	_, whileOpen := h.postPart("", object, 0, 0)
-	requireError(t, errors.Join(writeErr, writer.Close()), nil)
+	require.ErrorIs(t, errors.Join(writeErr, writer.Close()), nil)
 	<-done
 	_, afterClose := h.postPart("", object, 0, 0)
-	requireEqual(t, "has an offset after the request", afterClose.Offsets[0] > 0, true)
+	require.Equal(t, "has an offset after the request", afterClose.Offsets[0] > 0, true)
 	knownissue.ExpectFailure(t, whileOpen.Offsets[0] > 0, "offset=%d during the request, and %d after it", whileOpen.Offsets[0], afterClose.Offsets[0])
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestRetentionOfARestorableVersionStartsWhenItsPathIsRetired(t *testing.T) {
@@ -20,8 +21,8 @@ func TestRetentionOfARestorableVersionStartsWhenItsPathIsRetired(t *testing.T) {
 	h.config.ArchiveID, h.config.Ledger = h.archive.ID, h.ledger
 	applyTwoDaysAgo := func(operation changeset.Operation) {
 		proposal, err := h.ledger.BuildProposal([]changeset.Change{changesettest.Sign(h.archive, operation)}, time.Now().Add(-48*time.Hour))
-		requireError(t, err, nil)
-		requireError(t, h.ledger.Commit(certificatetest.Certify(h.archive, h.ledger.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set), nil)
+		require.ErrorIs(t, err, nil)
+		require.ErrorIs(t, h.ledger.Commit(certificatetest.Certify(h.archive, h.ledger.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set), nil)
 	}
 	for _, path := range []string{"early", "late", "version"} {
 		applyTwoDaysAgo(changesettest.Put(h.ledger.Tree(), path, []byte(path)))
@@ -32,14 +33,14 @@ func TestRetentionOfARestorableVersionStartsWhenItsPathIsRetired(t *testing.T) {
 	upgrade := membership.SignedChange{Change: membership.Change{Kind: membership.UpgradeFormat, Format: 2, LastValidEpoch: changesettest.NeverExpires}}
 	h.ledger.Advance(changeset.Change{Membership: new(upgrade.Endorse(h.archive.ID, h.archive.AdminKey))})
 	replaced, _, err := h.ledger.Tree().Lookup("version", 5)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	h.ledger.Apply(changesettest.RetireVersion(replaced, "test"))
 	h.start()
 	for path, expected := range map[string]bool{"early": true, "late": false, "version": false} {
 		record, _, err := h.ledger.LookupID(content.DescribeBytes([]byte(path)).ID)
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		isExpired, err := h.IsPastRetention(record)
-		requireError(t, err, nil)
-		requireEqual(t, "isPastRetention of "+path, isExpired, expected)
+		require.ErrorIs(t, err, nil)
+		require.Equal(t, "isPastRetention of "+path, isExpired, expected)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const resumableSize = 9 << 20
@@ -43,7 +44,7 @@ func (h *harness) waitForCollection() {
 	marker := h.publish(1, 10)[0]
 	h.ledger.Retire("marker", marker.ID.String())
 	h.ledger.Purge(marker.ID.String(), h.ledger.Current().Header.Epoch)
-	waitUntil(h.t, "the marker is deleted", func() bool { return !h.isStored(marker) })
+	require.WaitUntil(h.t, waitTimeout, "the marker is deleted", func() bool { return !h.isStored(marker) })
 }
 
 func TestInterruptedObjectResumesAtItsOffset(t *testing.T) {
@@ -52,16 +53,16 @@ func TestInterruptedObjectResumesAtItsOffset(t *testing.T) {
 	var offset int64
 	for _, end := range []int64{1_000_001, resumableSize - 1} {
 		status, _ := h.postPart("resume", object, offset, end)
-		requireEqual(t, "status", status, http.StatusBadRequest)
+		require.Equal(t, "status", status, http.StatusBadRequest)
 		_, result := h.postPart("resume", object, 0, 0)
 		offset = result.Offsets[0]
-		requireEqual(t, "offset", offset, end)
+		require.Equal(t, "offset", offset, end)
 	}
 	_, result := h.postPart("resume", object, offset, resumableSize)
-	requireEqual(t, "hasReceipt", result.Receipt != nil, true)
+	require.Equal(t, "hasReceipt", result.Receipt != nil, true)
 	stored, err := os.ReadFile(h.formatPath("objects", object))
-	requireError(t, err, nil)
-	requireEqual(t, "stored object", content.DescribeBytes(stored), object)
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "stored object", content.DescribeBytes(stored), object)
 }
 
 func TestResumedObjectWithAWrongPrefixEarnsNoReceipt(t *testing.T) {
@@ -72,7 +73,7 @@ func TestResumedObjectWithAWrongPrefixEarnsNoReceipt(t *testing.T) {
 	h.contents[object.ID][0]--
 	for _, expected := range []int{http.StatusConflict, http.StatusConflict} {
 		status, _ := h.postPart("resume", object, 1000, resumableSize)
-		requireEqual(t, "status", status, expected)
+		require.Equal(t, "status", status, expected)
 	}
 	h.upload(object)
 }
@@ -83,12 +84,12 @@ func TestRenewalNeedsEveryObjectStored(t *testing.T) {
 	requireRenewal := func(expected bool) {
 		t.Helper()
 		_, result := h.postPart("renew", object, 0, 0)
-		requireEqual(t, "hasReceipt", result.Receipt != nil, expected)
+		require.Equal(t, "hasReceipt", result.Receipt != nil, expected)
 	}
 	requireRenewal(false)
 	h.upload(object)
 	requireRenewal(true)
-	requireError(t, os.Remove(h.formatPath("objects", object)), nil)
+	require.ErrorIs(t, os.Remove(h.formatPath("objects", object)), nil)
 	requireRenewal(false)
 }
 
@@ -100,7 +101,7 @@ func TestUncertifiedObjectOutlastsItsReceiptInABusyArchive(t *testing.T) {
 		h.ledger.Advance()
 	}
 	h.waitForCollection()
-	requireEqual(t, "isStored", h.isStored(object), true)
+	require.Equal(t, "isStored", h.isStored(object), true)
 }
 
 func TestPurgeDeletesPinnedBytesAndInvalidatesTheirReceipts(t *testing.T) {
@@ -119,18 +120,18 @@ func TestPurgeDeletesPinnedBytesAndInvalidatesTheirReceipts(t *testing.T) {
 	}
 	h.ledger.Retire("personal data", path)
 	early, _ := uploadAgain(false)
-	requireError(t, h.ledger.CheckChange(early), nil)
+	require.ErrorIs(t, h.ledger.CheckChange(early), nil)
 	h.ledger.Purge(path, 1)
-	waitUntil(t, "the pinned object is deleted", func() bool { return !h.isStored(object) })
+	require.WaitUntil(t, waitTimeout, "the pinned object is deleted", func() bool { return !h.isStored(object) })
 	if rejection, ok := errors.AsType[*changeset.Rejection](h.ledger.CheckChange(early)); !ok || rejection.Code != changeset.CodeReceipts {
 		t.Fatalf("a receipt from before the purge: rejection=%v, expected code=%s", rejection, changeset.CodeReceipts)
 	}
 
 	_, result := uploadAgain(false)
-	requireEqual(t, "purged, receipt and isStored", fmt.Sprint(result.Purged, result.Receipt, h.isStored(object)), "[0] <nil> false")
+	require.Equal(t, "purged, receipt and isStored", fmt.Sprint(result.Purged, result.Receipt, h.isStored(object)), "[0] <nil> false")
 	late, _ := uploadAgain(true)
 	h.waitForCollection()
-	requireEqual(t, "isStored", h.isStored(object), true)
+	require.Equal(t, "isStored", h.isStored(object), true)
 	h.ledger.Advance(late)
 	h.waitForCoverage(true, object)
 }
@@ -144,11 +145,11 @@ func TestVersionReplacedInFormat1OutlastsTheRetentionPeriod(t *testing.T) {
 	replaced, replacedAndRetired := objects[0], objects[1]
 	h.ledger.Publish(map[string][]byte{replaced.ID.String(): {1}, replacedAndRetired.ID.String(): {2}})
 	h.ledger.Retire("personal data", replacedAndRetired.ID.String())
-	waitUntil(t, "the version of the retired path is deleted", func() bool {
+	require.WaitUntil(t, waitTimeout, "the version of the retired path is deleted", func() bool {
 		h.ledger.Advance()
 		return !h.isStored(replacedAndRetired)
 	})
-	requireEqual(t, "isStored", h.isStored(replaced), true)
+	require.Equal(t, "isStored", h.isStored(replaced), true)
 }
 
 func TestFormat1VersionIsKeptExactlyWhileSomePathCanRestoreIt(t *testing.T) {
@@ -163,15 +164,15 @@ func TestFormat1VersionIsKeptExactlyWhileSomePathCanRestoreIt(t *testing.T) {
 	h.ledger.Retire("test", "staging", withdrawn.ID.String())
 	h.ledger.Publish(map[string][]byte{withdrawn.ID.String(): {3}})
 	h.ledger.Retire("test", retiredLast.ID.String())
-	waitUntil(t, "the versions that nobody can restore are deleted", func() bool {
+	require.WaitUntil(t, waitTimeout, "the versions that nobody can restore are deleted", func() bool {
 		h.ledger.Advance()
 		return !h.isStored(retiredLast) && !h.isStored(withdrawn)
 	})
-	requireEqual(t, "the duplicated version is stored", h.isStored(duplicated), true)
+	require.Equal(t, "the duplicated version is stored", h.isStored(duplicated), true)
 
 	h.ledger.Retire("test", duplicated.ID.String())
 	record, _, err := h.ledger.LookupID(duplicated.ID)
 	isRestorable, restorableErr := h.ledger.IsRestorable(record)
-	requireError(t, errors.Join(err, restorableErr), nil)
-	requireEqual(t, "restorable after its path is retired", isRestorable, false)
+	require.ErrorIs(t, errors.Join(err, restorableErr), nil)
+	require.Equal(t, "restorable after its path is retired", isRestorable, false)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // expirePins certifies the epochs that the harness's uploads are valid for, and waits until the
@@ -30,7 +31,7 @@ func (h *harness) expirePins() {
 		for range 3 {
 			h.ledger.Advance()
 		}
-		waitUntil(h.t, "the orphan is deleted", func() bool { return !h.isStored(orphan) })
+		require.WaitUntil(h.t, waitTimeout, "the orphan is deleted", func() bool { return !h.isStored(orphan) })
 	}
 }
 
@@ -41,10 +42,10 @@ func TestUncertifiedUploadIsDeletedByEpochAndNeverByTime(t *testing.T) {
 	h.certify(objects[0])
 	h.ledger.Advance()
 	time.Sleep(2 * h.config.Policy.RetractionDelay) // Many runs of the collector.
-	requireError(t, h.start().Scrub(t.Context()), nil)
-	requireEqual(t, "stored before the last valid epoch", h.isStored(objects[1]), true)
+	require.ErrorIs(t, h.start().Scrub(t.Context()), nil)
+	require.Equal(t, "stored before the last valid epoch", h.isStored(objects[1]), true)
 	h.expirePins()
-	requireEqual(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{true, false})
+	require.Equal(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{true, false})
 }
 
 func TestRetiredBytesStayUntilAPurge(t *testing.T) {
@@ -53,14 +54,14 @@ func TestRetiredBytesStayUntilAPurge(t *testing.T) {
 	h.ledger.Publish(map[string][]byte{"second path": h.contents[objects[2].ID]})
 	h.ledger.Retire("test", objects[0].ID.String(), objects[1].ID.String(), objects[2].ID.String())
 	h.expirePins()
-	requireError(t, h.Scrub(t.Context()), nil)
-	requireEqual(t, "stored count", len(slices.DeleteFunc(slices.Clone(objects), h.isStored)), 0)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
+	require.Equal(t, "stored count", len(slices.DeleteFunc(slices.Clone(objects), h.isStored)), 0)
 
 	purge := membership.SignedChange{Change: membership.Change{Kind: membership.PurgeObjects, LastValidEpoch: 100, IDs: []signing.Hash{objects[0].ID, objects[2].ID}}}.Endorse(h.archive.ID, h.archive.AdminKey)
 	h.ledger.Advance(changeset.Change{Membership: &purge})
-	waitUntil(t, "the purged object is deleted", func() bool { return !h.isStored(objects[0]) })
+	require.WaitUntil(t, waitTimeout, "the purged object is deleted", func() bool { return !h.isStored(objects[0]) })
 	h.expirePins()
-	requireEqual(t, "stored", [2]bool{h.isStored(objects[1]), h.isStored(objects[2])}, [2]bool{true, true})
+	require.Equal(t, "stored", [2]bool{h.isStored(objects[1]), h.isStored(objects[2])}, [2]bool{true, true})
 }
 
 func TestRetentionIsMeasuredInCertifiedTime(t *testing.T) {
@@ -69,11 +70,11 @@ func TestRetentionIsMeasuredInCertifiedTime(t *testing.T) {
 	h.expirePins()
 	h.ledger.Retire("test", objects[0].ID.String())
 	time.Sleep(2100 * time.Millisecond)
-	requireError(t, h.Scrub(t.Context()), nil)
-	requireEqual(t, "stored without a later epoch", h.isStored(objects[0]), true)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
+	require.Equal(t, "stored without a later epoch", h.isStored(objects[0]), true)
 	h.ledger.Advance()
-	requireError(t, h.Scrub(t.Context()), nil)
-	requireEqual(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{false, true})
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
+	require.Equal(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{false, true})
 }
 
 func TestFullServerKeepsItsClaimsAndAnswersAudits(t *testing.T) {
@@ -81,18 +82,18 @@ func TestFullServerKeepsItsClaimsAndAnswersAudits(t *testing.T) {
 	disk := h.useMemoryDisk(objectstoretest.NewDisk())
 	old := h.start().publish(100, 100)
 	disk.AvailableBytes.Store(0)
-	waitUntil(t, "the server is full", h.IsFull)
+	require.WaitUntil(t, waitTimeout, "the server is full", h.IsFull)
 	absent := h.newObjects(50, 100)
 	response, _ := h.post(h.encodeFullUpload(absent...))
-	requireEqual(t, "status", response.Code, http.StatusInsufficientStorage)
+	require.Equal(t, "status", response.Code, http.StatusInsufficientStorage)
 	h.certify(absent...)
-	requireError(t, h.Store(t.Context(), slices.Values(absent), h.openContents), objectstore.ErrFull)
+	require.ErrorIs(t, h.Store(t.Context(), slices.Values(absent), h.openContents), objectstore.ErrFull)
 	time.Sleep(20 * h.config.Policy.UnavailableDelay)
 	_, err := h.start().ProveChunk(old[0], 0)
-	requireError(t, err, nil)
-	requireEqual(t, "covered", [2]int{h.countCovered(old...), h.countCovered(absent...)}, [2]int{len(old), 0})
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "covered", [2]int{h.countCovered(old...), h.countCovered(absent...)}, [2]int{len(old), 0})
 	disk.AvailableBytes.Store(1 << 39)
-	waitUntil(t, "the server has space", func() bool { return !h.IsFull() })
+	require.WaitUntil(t, waitTimeout, "the server has space", func() bool { return !h.IsFull() })
 	h.repair(absent...)
 }
 
@@ -100,11 +101,11 @@ func TestObjectThatExceedsTheQuotaBlocksNoLaterOne(t *testing.T) {
 	h := newHarness(t)
 	h.config.QuotaBytes = largeSize * 5 / 2
 	objects := append(h.newObjects(4, largeSize), h.newObjects(1, 100)...)
-	requireError(t, h.start().Store(t.Context(), slices.Values(objects), h.openContents), objectstore.ErrFull)
-	requireEqual(t, "full", h.IsFull(), false)
-	requireEqual(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(largeSize)+objectstore.Footprint(100))
-	requireError(t, h.Store(t.Context(), slices.Values(h.newObjects(100, 100)), h.openContents), objectstore.ErrFull)
-	requireEqual(t, "full", h.IsFull(), true)
+	require.ErrorIs(t, h.start().Store(t.Context(), slices.Values(objects), h.openContents), objectstore.ErrFull)
+	require.Equal(t, "full", h.IsFull(), false)
+	require.Equal(t, "usedBytes", h.Usage().UsedBytes, 2*objectstore.Footprint(largeSize)+objectstore.Footprint(100))
+	require.ErrorIs(t, h.Store(t.Context(), slices.Values(h.newObjects(100, 100)), h.openContents), objectstore.ErrFull)
+	require.Equal(t, "full", h.IsFull(), true)
 }
 
 func TestOversizedObjectsCostNoOtherObjectItsClaim(t *testing.T) {
@@ -117,15 +118,15 @@ func TestOversizedObjectsCostNoOtherObjectItsClaim(t *testing.T) {
 		added := slices.Concat(h.newObjects(40, 600_001), h.newObjects(40, 100))
 		h.certify(added...)
 		oversized, small = append(oversized, added[:40]...), append(small, added[40:]...)
-		requireEqual(t, "fetched", len(h.repair(small...)), 40)
+		require.Equal(t, "fetched", len(h.repair(small...)), 40)
 	}
-	requireEqual(t, "covered oversized objects", h.countCovered(oversized...), 0)
-	requireEqual(t, "flagged", h.ShardFlags().Oversized.Contains(h.getShard(oversized[0])), true)
-	requireEqual(t, "covered after a restart", h.start().countCovered(small...), len(small))
+	require.Equal(t, "covered oversized objects", h.countCovered(oversized...), 0)
+	require.Equal(t, "flagged", h.ShardFlags().Oversized.Contains(h.getShard(oversized[0])), true)
+	require.Equal(t, "covered after a restart", h.start().countCovered(small...), len(small))
 
 	h.config.QuotaBytes = 0
 	h.start().repair(oversized...)
-	waitUntil(t, "the flags are cleared", func() bool { return h.ShardFlags() == attestation.ShardFlags{} })
+	require.WaitUntil(t, waitTimeout, "the flags are cleared", func() bool { return h.ShardFlags() == attestation.ShardFlags{} })
 }
 
 func TestWriteThatIsRefusedDespiteFreeSpaceMakesTheServerFullForAWhile(t *testing.T) {
@@ -133,21 +134,21 @@ func TestWriteThatIsRefusedDespiteFreeSpaceMakesTheServerFullForAWhile(t *testin
 	err := h.Store(t.Context(), slices.Values(h.newObjects(1, 100)), func(content.Object) (io.ReadCloser, error) {
 		return io.NopCloser(iotest.ErrReader(syscall.ENOSPC)), nil
 	})
-	requireError(t, err, objectstore.ErrFull)
-	requireEqual(t, "full", h.IsFull(), true)
-	waitUntil(t, "the server tries again", func() bool { return !h.IsFull() })
+	require.ErrorIs(t, err, objectstore.ErrFull)
+	require.Equal(t, "full", h.IsFull(), true)
+	require.WaitUntil(t, waitTimeout, "the server tries again", func() bool { return !h.IsFull() })
 }
 
 // loadSavedUsage opens a second service on a copy of the state file and the pins.
 func (h *harness) loadSavedUsage() int64 {
 	config := h.config
 	config.DataDirectory = h.t.TempDir()
-	requireError(h.t, os.CopyFS(filepath.Join(config.DataDirectory, "pins"), os.DirFS(filepath.Join(h.config.DataDirectory, "pins"))), nil)
+	require.ErrorIs(h.t, os.CopyFS(filepath.Join(config.DataDirectory, "pins"), os.DirFS(filepath.Join(h.config.DataDirectory, "pins"))), nil)
 	if state, err := os.ReadFile(filepath.Join(h.config.DataDirectory, "holdings.state")); err == nil {
-		requireError(h.t, os.WriteFile(filepath.Join(config.DataDirectory, "holdings.state"), state, 0o644), nil)
+		require.ErrorIs(h.t, os.WriteFile(filepath.Join(config.DataDirectory, "holdings.state"), state, 0o644), nil)
 	}
 	service, err := holdings.New(config)
-	requireError(h.t, err, nil)
+	require.ErrorIs(h.t, err, nil)
 	return service.Usage().UsedBytes
 }
 
@@ -155,32 +156,32 @@ func TestWritesThatACrashLeftUncountedAreCountedAgain(t *testing.T) {
 	h := newHarness(t).start()
 	h.publish(1, 100)
 	savedBytes := 2 * objectstore.Footprint(100) // The object and its pin.
-	waitUntil(t, "the counters are saved", func() bool { return h.loadSavedUsage() == savedBytes })
+	require.WaitUntil(t, waitTimeout, "the counters are saved", func() bool { return h.loadSavedUsage() == savedBytes })
 	h.open() // A service that is not running saves no state, as if it crashed first.
-	requireError(t, h.Store(t.Context(), slices.Values(h.newObjects(3, largeSize)), h.openContents), nil)
-	requireEqual(t, "usedBytes in the saved state", h.loadSavedUsage(), savedBytes)
+	require.ErrorIs(t, h.Store(t.Context(), slices.Values(h.newObjects(3, largeSize)), h.openContents), nil)
+	require.Equal(t, "usedBytes in the saved state", h.loadSavedUsage(), savedBytes)
 	expectedBytes := savedBytes + 3*objectstore.Footprint(largeSize)
 	h.start()
-	waitUntil(t, "the usage is recounted", func() bool { return h.Usage().UsedBytes == expectedBytes })
+	require.WaitUntil(t, waitTimeout, "the usage is recounted", func() bool { return h.Usage().UsedBytes == expectedBytes })
 }
 
 func TestDrainSurvivesAPowerLossAndIsCancellable(t *testing.T) {
 	h := newHarness(t)
 	disk := h.useMemoryDisk(objectstoretest.NewDisk())
 	objects := h.start().publish(3, 100)
-	requireError(t, h.SetDraining(true), nil)
+	require.ErrorIs(t, h.SetDraining(true), nil)
 	h.useMemoryDisk(disk.Crash(0, 0))
 	response, _ := h.start().post(h.encodeFullUpload(h.newObjects(1, 100)...))
-	requireEqual(t, "status", response.Code, http.StatusInsufficientStorage)
-	requireEqual(t, "covered", h.countCovered(objects...), 3)
+	require.Equal(t, "status", response.Code, http.StatusInsufficientStorage)
+	require.Equal(t, "covered", h.countCovered(objects...), 3)
 
 	status, err := h.MeasureDrain(t.Context(), func(id content.ID, _ uint64) bool { return id != objects[0].ID })
-	requireError(t, err, nil)
-	requireEqual(t, "status", status, holdings.DrainStatus{IsDraining: true, ObjectCount: 3, NeededCount: 1, NeededBytes: 100})
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "status", status, holdings.DrainStatus{IsDraining: true, ObjectCount: 3, NeededCount: 1, NeededBytes: 100})
 	finished, err := h.MeasureDrain(t.Context(), func(content.ID, uint64) bool { return true })
-	requireEqual(t, "safe", [2]bool{status.IsSafeToStop(), err == nil && finished.IsSafeToStop()}, [2]bool{false, true})
+	require.Equal(t, "safe", [2]bool{status.IsSafeToStop(), err == nil && finished.IsSafeToStop()}, [2]bool{false, true})
 
-	requireError(t, h.SetDraining(false), nil)
+	require.ErrorIs(t, h.SetDraining(false), nil)
 	h.start().publish(1, 100)
 }
 
@@ -188,20 +189,20 @@ func TestDrainCountsObjectsThatALostStateFileNamed(t *testing.T) {
 	h := newHarness(t)
 	h.start().publish(3, 100)
 	h.stop()
-	requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
+	require.ErrorIs(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
 	h.open() // A draining server is assigned no shard, so no scan finds its objects.
-	requireError(t, h.SetDraining(true), nil)
+	require.ErrorIs(t, h.SetDraining(true), nil)
 	actual, err := h.MeasureDrain(t.Context(), func(content.ID, uint64) bool { return false })
-	requireError(t, err, nil)
-	requireEqual(t, "status", actual, holdings.DrainStatus{IsDraining: true, ObjectCount: 3, NeededCount: 3, NeededBytes: 300})
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "status", actual, holdings.DrainStatus{IsDraining: true, ObjectCount: 3, NeededCount: 3, NeededBytes: 300})
 }
 
 func TestDrainCountsQuarantinedCopies(t *testing.T) {
 	h := newHarness(t)
 	object := h.start().publish(1, largeSize)[0]
-	requireError(t, os.Truncate(h.formatPath("objects", object), largeSize-1), nil)
-	requireError(t, h.Scrub(t.Context()), nil)
+	require.ErrorIs(t, os.Truncate(h.formatPath("objects", object), largeSize-1), nil)
+	require.ErrorIs(t, h.Scrub(t.Context()), nil)
 	actual, err := h.MeasureDrain(t.Context(), func(content.ID, uint64) bool { return false })
-	requireError(t, err, nil)
-	requireEqual(t, "neededCount", actual.NeededCount, 1)
+	require.ErrorIs(t, err, nil)
+	require.Equal(t, "neededCount", actual.NeededCount, 1)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestStoredShardsAreRecoveredWithoutTheStateFileOrAnAssignment(t *testing.T) {
@@ -20,9 +21,9 @@ func TestStoredShardsAreRecoveredWithoutTheStateFileOrAnAssignment(t *testing.T)
 			h := newHarness(t).start()
 			objects := h.publish(20, 100)
 			h.stop()
-			requireError(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
+			require.ErrorIs(t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
 			lost := objects[0]
-			requireError(t, os.Remove(h.formatPath("objects", lost)), nil)
+			require.ErrorIs(t, os.Remove(h.formatPath("objects", lost)), nil)
 			h.config.QuotaBytes = quotaBytes
 			h.open()
 			var running sync.WaitGroup
@@ -30,11 +31,11 @@ func TestStoredShardsAreRecoveredWithoutTheStateFileOrAnAssignment(t *testing.T)
 			h.stop = running.Wait
 			for _, object := range objects {
 				if shard := h.getShard(object); shard != h.getShard(lost) {
-					waitUntil(t, "the shard is occupied", func() bool { return slices.Contains(h.SurplusShards(), shard) })
+					require.WaitUntil(t, waitTimeout, "the shard is occupied", func() bool { return slices.Contains(h.SurplusShards(), shard) })
 					h.waitForCoverage(quotaBytes > 0, object)
 				}
 			}
-			requireEqual(t, "coveredCount of the lost object", h.countCovered(lost), 0)
+			require.Equal(t, "coveredCount of the lost object", h.countCovered(lost), 0)
 		})
 	}
 }
@@ -51,7 +52,7 @@ func (h *harness) startUnassigned() {
 
 func (h *harness) deleteState() {
 	h.stop()
-	requireError(h.t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
+	require.ErrorIs(h.t, os.Remove(filepath.Join(h.config.DataDirectory, "holdings.state")), nil)
 }
 
 func TestFullServerRecoversAShardThatGainedAFile(t *testing.T) {
@@ -67,7 +68,7 @@ func TestFullServerRecoversAShardThatGainedAFile(t *testing.T) {
 	h.config.QuotaBytes = 4096
 	h.startUnassigned()
 	h.waitForCoverage(true, stored...)
-	requireEqual(t, "coveredCount of the added object", h.countCovered(added), 0)
+	require.Equal(t, "coveredCount of the added object", h.countCovered(added), 0)
 }
 
 // The server lacks one old file, and more new ones than it tracks by ID.
@@ -75,15 +76,15 @@ func TestRecoveredInventoryCoversExactlyTheStoredFiles(t *testing.T) {
 	h := newHarness(t).start()
 	stored := slices.Concat(h.publish(50, 100), h.publish(50, 100))
 	h.deleteState()
-	requireError(t, os.Remove(h.formatPath("objects", stored[0])), nil)
+	require.ErrorIs(t, os.Remove(h.formatPath("objects", stored[0])), nil)
 	absent := h.newObjects(5*attestation.MaxMissingCount, 100)
 	h.certify(absent...)
 	absent, stored = append(absent, stored[0]), stored[1:]
 	h.config.QuotaBytes = 4096
 	for range 2 {
 		h.startUnassigned()
-		waitUntil(t, "the stored objects are claimed", func() bool {
-			requireEqual(t, "coveredCount of the absent objects", h.countCovered(absent...), 0)
+		require.WaitUntil(t, waitTimeout, "the stored objects are claimed", func() bool {
+			require.Equal(t, "coveredCount of the absent objects", h.countCovered(absent...), 0)
 			return h.countCovered(stored...) == len(stored)
 		})
 	}
@@ -96,7 +97,7 @@ func TestRestartResumesTheRecoveryOfClaims(t *testing.T) {
 	h.deleteState()
 	h.config.QuotaBytes, h.config.Ready = 4096, ready
 	h.startUnassigned()
-	waitUntil(t, "the objects are counted", func() bool { return h.Usage().UsedBytes >= usedBytes })
+	require.WaitUntil(t, waitTimeout, "the objects are counted", func() bool { return h.Usage().UsedBytes >= usedBytes })
 	time.Sleep(100 * time.Millisecond) // The count ends, and the recovery waits for the ledger.
 	h.stop()
 	close(ready)
@@ -110,12 +111,12 @@ func TestDrainSurvivesTheLossOfTheStateFile(t *testing.T) {
 	h.requireFinished(h.measureReplicatedDrain(), true)
 	h.deleteState()
 	h.startUnassigned()
-	requireEqual(t, "isDraining", h.IsDraining(), true)
+	require.Equal(t, "isDraining", h.IsDraining(), true)
 	h.waitForCoverage(true, stored...)
-	requireError(t, h.SetDraining(false), nil)
+	require.ErrorIs(t, h.SetDraining(false), nil)
 	h.deleteState()
 	h.open()
-	requireEqual(t, "isDraining after the cancellation", h.IsDraining(), false)
+	require.Equal(t, "isDraining after the cancellation", h.IsDraining(), false)
 }
 
 // The record is older than the state file, as after a failed write.
@@ -124,13 +125,13 @@ func TestStateFileCorrectsTheDrainRecord(t *testing.T) {
 		h := newHarness(t)
 		h.open()
 		path := filepath.Join(h.config.DataDirectory, "drain.state")
-		requireError(t, h.SetDraining(!expected), nil)
+		require.ErrorIs(t, h.SetDraining(!expected), nil)
 		staleRecord, err := os.ReadFile(path)
-		requireError(t, cmp.Or(err, h.SetDraining(expected), os.WriteFile(path, staleRecord, 0o600)), nil)
+		require.ErrorIs(t, cmp.Or(err, h.SetDraining(expected), os.WriteFile(path, staleRecord, 0o600)), nil)
 		h.open()
-		requireEqual(t, "isDraining", h.IsDraining(), expected)
+		require.Equal(t, "isDraining", h.IsDraining(), expected)
 		h.deleteState()
 		h.open()
-		requireEqual(t, "isDraining without the state file", h.IsDraining(), expected)
+		require.Equal(t, "isDraining without the state file", h.IsDraining(), expected)
 	}
 }

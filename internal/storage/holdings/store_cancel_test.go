@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestStoreThatSkipsObjectsReturnsAnError(t *testing.T) {
@@ -17,5 +18,5 @@ func TestStoreThatSkipsObjectsReturnsAnError(t *testing.T) {
 		cancel()
 		return h.openContents(object)
 	})
-	requireError(t, err, context.Canceled)
+	require.ErrorIs(t, err, context.Canceled)
 }

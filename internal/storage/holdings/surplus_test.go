@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // startWithTwoShards stores count repaired objects, leaves only shard 1 assigned, and returns those of each shard.
@@ -53,14 +54,14 @@ func TestReleaseRetractsFirstAndDeletesOnlyWhatIsSafe(t *testing.T) {
 		return id != needed.ID
 	}
 	h.SetReleasableShards(h.getAllShards(), isStillSafe)
-	requireEqual(t, "covered", [2]int{h.countCovered(shards[0]...), h.countCovered(shards[1]...)}, [2]int{0, len(shards[1])})
-	waitUntil(t, "the surplus copies expire", func() bool {
+	require.Equal(t, "covered", [2]int{h.countCovered(shards[0]...), h.countCovered(shards[1]...)}, [2]int{0, len(shards[1])})
+	require.WaitUntil(t, waitTimeout, "the surplus copies expire", func() bool {
 		h.SetReleasableShards(h.getAllShards(), isStillSafe)
 		return len(h.listAbsent(surplus)) == len(surplus)
 	})
 	h.open()
-	requireEqual(t, "deleted only the surplus", slices.Equal(h.listAbsent(shards[:]...), surplus), true)
-	requireEqual(t, "covered after a restart", h.countCovered(shards[0]...), 0)
+	require.Equal(t, "deleted only the surplus", slices.Equal(h.listAbsent(shards[:]...), surplus), true)
+	require.Equal(t, "covered after a restart", h.countCovered(shards[0]...), 0)
 }
 
 func TestSurplusYieldsToAnUploadAfterTheRetractionDelay(t *testing.T) {
@@ -72,11 +73,11 @@ func TestSurplusYieldsToAnUploadAfterTheRetractionDelay(t *testing.T) {
 		}
 		return true
 	})
-	waitUntil(t, "the upload fits", func() bool {
+	require.WaitUntil(t, waitTimeout, "the upload fits", func() bool {
 		response, _ := h.post(body)
 		return response.Code == http.StatusOK
 	})
-	requireEqual(t, "deleted only the surplus", slices.Equal(h.listAbsent(shards[:]...), shards[0]), true)
+	require.Equal(t, "deleted only the surplus", slices.Equal(h.listAbsent(shards[:]...), shards[0]), true)
 }
 
 func TestOnlyAReceiptKeepsASurplusShardFromEviction(t *testing.T) {
@@ -87,11 +88,11 @@ func TestOnlyAReceiptKeepsASurplusShardFromEviction(t *testing.T) {
 			offered = h.newObjects(1, 15*4096)[0] // It exceeds the available space.
 		}
 		_, result := h.post(h.encodeFullUpload(offered))
-		requireEqual(t, "hasReceipt", result.Receipt != nil, hasReceipt)
+		require.Equal(t, "hasReceipt", result.Receipt != nil, hasReceipt)
 		h.SetReleasableShards(attestation.NewShardSet(0), isAlwaysSafe)
 		time.Sleep(h.config.Policy.RetractionDelay)
 		_, result = h.post(h.encodeFullUpload(h.newAssignedObject(15 * 4096)))
-		requireEqual(t, "the next upload evicts the shard", result.Receipt != nil, !hasReceipt)
+		require.Equal(t, "the next upload evicts the shard", result.Receipt != nil, !hasReceipt)
 	}
 }
 
@@ -100,14 +101,14 @@ func TestSurplusThatIsNeededAgainIsKeptAndClaimedWithoutAFetch(t *testing.T) {
 	body, releaseTime := h.encodeFullUpload(h.newAssignedObject(15*4096)), time.Now()
 	h.SetReleasableShards(attestation.NewShardSet(0), isAlwaysSafe)
 	h.SetReleasableShards(attestation.ShardSet{}, isAlwaysSafe)
-	waitUntil(t, "the retraction delay is over", func() bool { return time.Since(releaseTime) > 2*h.config.Policy.RetractionDelay })
+	require.WaitUntil(t, waitTimeout, "the retraction delay is over", func() bool { return time.Since(releaseTime) > 2*h.config.Policy.RetractionDelay })
 	response, _ := h.post(body)
-	requireEqual(t, "status with too few other holders", response.Code, http.StatusInsufficientStorage)
+	require.Equal(t, "status with too few other holders", response.Code, http.StatusInsufficientStorage)
 	h.SetAssignedShards(h.getAllShards())
 	h.SetReleasableShards(attestation.NewShardSet(0), isAlwaysSafe)
 	response, _ = h.post(body)
-	requireEqual(t, "status after the assignment", response.Code, http.StatusInsufficientStorage)
-	requireEqual(t, "fetched", len(h.repair(shards[0]...)), 0)
+	require.Equal(t, "status after the assignment", response.Code, http.StatusInsufficientStorage)
+	require.Equal(t, "fetched", len(h.repair(shards[0]...)), 0)
 }
 
 type fakeCache struct{ byteCount atomic.Int64 }
@@ -121,7 +122,7 @@ func TestCacheYieldsExactlyTheSpaceThatAWriteNeeds(t *testing.T) {
 	h.open()
 	h.SetCache(cache)
 	cache.byteCount.Store(h.SpareBytes())
-	requireError(t, h.Store(t.Context(), slices.Values(h.newObjects(1, largeSize)), h.openContents), nil)
-	requireEqual(t, "cacheBytes", cache.DiskBytes(), h.config.QuotaBytes-objectstore.Footprint(largeSize))
-	requireEqual(t, "full", h.IsFull(), false)
+	require.ErrorIs(t, h.Store(t.Context(), slices.Values(h.newObjects(1, largeSize)), h.openContents), nil)
+	require.Equal(t, "cacheBytes", cache.DiskBytes(), h.config.QuotaBytes-objectstore.Footprint(largeSize))
+	require.Equal(t, "full", h.IsFull(), false)
 }

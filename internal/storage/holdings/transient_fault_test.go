@@ -11,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // unlistableFileSystem fails the listing of directory remainingCount times.
@@ -35,7 +36,7 @@ func TestUsageIsCountedAfterAnErrorInTheRecoveryOfTheState(t *testing.T) {
 	disk.remainingCount.Store(1)
 	h.config.FileSystem = disk
 	h.start()
-	waitUntil(t, "the object is counted", func() bool { return h.Usage().UsedBytes >= objectstore.Footprint(largeSize) })
+	require.WaitUntil(t, waitTimeout, "the object is counted", func() bool { return h.Usage().UsedBytes >= objectstore.Footprint(largeSize) })
 }
 
 func TestLinkIsNotReadAfterItsDirectoryFailedToBeRemoved(t *testing.T) {
@@ -45,11 +46,11 @@ func TestLinkIsNotReadAfterItsDirectoryFailedToBeRemoved(t *testing.T) {
 	disk.isExhausted.Store(true)
 	h.config.FileSystem = disk
 	h.start()
-	waitUntil(t, "the first walk has failed", func() bool { return h.GetAdoptResult().Error != "" && !h.IsAdopting() })
+	require.WaitUntil(t, waitTimeout, "the first walk has failed", func() bool { return h.GetAdoptResult().Error != "" && !h.IsAdopting() })
 	_, err := os.Readlink(h.formatPath("objects", objects[3]))
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	_, err = h.Open(objects[3])
-	requireError(t, err, objectstore.ErrNotFound)
+	require.ErrorIs(t, err, objectstore.ErrNotFound)
 }
 
 // unremovableFileSystem removes no file.
@@ -65,14 +66,14 @@ func TestLinkThatAScrubRestoresIsAttestedAsALink(t *testing.T) {
 	}
 	for _, isIntact := range []bool{false, true} {
 		info, err := os.Stat(paths[3])
-		requireError(t, err, nil)
-		requireError(t, errors.Join(flipByte(paths[3], 0), os.Chtimes(paths[3], time.Time{}, info.ModTime())), nil)
+		require.ErrorIs(t, err, nil)
+		require.ErrorIs(t, errors.Join(flipByte(paths[3], 0), os.Chtimes(paths[3], time.Time{}, info.ModTime())), nil)
 		if !isIntact {
-			requireError(t, h.Scrub(t.Context()), nil)
+			require.ErrorIs(t, h.Scrub(t.Context()), nil)
 			h.stop()
 			h.open()
 		}
-		requireError(t, h.Scrub(t.Context()), nil)
-		requireEqual(t, "isStored and isLinked", [2]bool{h.isStored(object), h.ShardFlags().Linked.Contains(shard)}, [2]bool{isIntact, isIntact})
+		require.ErrorIs(t, h.Scrub(t.Context()), nil)
+		require.Equal(t, "isStored and isLinked", [2]bool{h.isStored(object), h.ShardFlags().Linked.Contains(shard)}, [2]bool{isIntact, isIntact})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestReadOfAnUnknownIDQueuesNoDamageCheck(t *testing.T) {
@@ -12,6 +13,6 @@ func TestReadOfAnUnknownIDQueuesNoDamageCheck(t *testing.T) {
 	object := h.newObjects(1, 100)[0]
 	h.ClaimShard(h.getShard(object))
 	_, err := h.Open(object)
-	requireError(t, err, objectstore.ErrNotFound)
-	requireEqual(t, "suspectCount", h.CountSuspects(), 0)
+	require.ErrorIs(t, err, objectstore.ErrNotFound)
+	require.Equal(t, "suspectCount", h.CountSuspects(), 0)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func (h *harness) postWithQuery(query string, body io.Reader) *httptest.ResponseRecorder {
@@ -24,10 +25,10 @@ func (h *harness) postWithQuery(query string, body io.Reader) *httptest.Response
 func TestDrainingServerAnswersOffersThatAddNoCopy(t *testing.T) {
 	h := newHarness(t).start()
 	objects := h.publish(3, 100)
-	requireError(t, h.SetDraining(true), nil)
-	requireError(t, os.Remove(h.formatPath("objects", objects[1])), nil)
-	requireError(t, os.Remove(h.formatPath("objects", objects[2])), nil)
-	requireError(t, os.WriteFile(h.formatPath("objects", objects[2]), make([]byte, 100), 0o600), nil)
+	require.ErrorIs(t, h.SetDraining(true), nil)
+	require.ErrorIs(t, os.Remove(h.formatPath("objects", objects[1])), nil)
+	require.ErrorIs(t, os.Remove(h.formatPath("objects", objects[2])), nil)
+	require.ErrorIs(t, os.WriteFile(h.formatPath("objects", objects[2]), make([]byte, 100), 0o600), nil)
 	postOffer := func(query string, objects ...content.Object) (int, protocol.UploadResult) {
 		response := h.postWithQuery(query, bytes.NewReader(h.encodeUpload(h.archive.PublisherKey, h.newOffer(objects...))))
 		result, _ := signing.Decode[protocol.UploadResult](response.Body.Bytes()) // A refusal is text.
@@ -43,9 +44,9 @@ func TestDrainingServerAnswersOffersThatAddNoCopy(t *testing.T) {
 		t.Errorf("stored: status=%d result=%+v, expected a receipt", status, result)
 	}
 	status, _ := postOffer("", objects[0])
-	requireEqual(t, "status of a plain offer", status, http.StatusInsufficientStorage)
+	require.Equal(t, "status of a plain offer", status, http.StatusInsufficientStorage)
 	response := h.postWithQuery(protocol.StoredParameter, bytes.NewReader(h.encodeFullUpload(objects[1])))
-	requireEqual(t, "status of an offer with bytes", response.Code, http.StatusInsufficientStorage)
+	require.Equal(t, "status of an offer with bytes", response.Code, http.StatusInsufficientStorage)
 }
 
 func TestProgressIsTheByteCountOfARunningUpload(t *testing.T) {
@@ -53,7 +54,7 @@ func TestProgressIsTheByteCountOfARunningUpload(t *testing.T) {
 	body := h.encodeFullUpload(h.newObjects(1, 1<<20)...)
 	fetchProgress := func() int64 {
 		byteCount, err := signing.Decode[int64](h.postWithQuery(protocol.ProgressParameter+"=first", nil).Body.Bytes())
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		return byteCount
 	}
 	reader, writer := io.Pipe()
@@ -61,12 +62,12 @@ func TestProgressIsTheByteCountOfARunningUpload(t *testing.T) {
 	go func() { responses <- h.postWithQuery(protocol.UploadIDParameter+"=first", reader) }()
 	defer func() { _ = writer.Close() }()
 	_, err := writer.Write(body[:300_000])
-	requireError(t, err, nil)
-	waitUntil(t, "the progress is reported", func() bool { return fetchProgress() == 300_000 })
+	require.ErrorIs(t, err, nil)
+	require.WaitUntil(t, waitTimeout, "the progress is reported", func() bool { return fetchProgress() == 300_000 })
 	_, err = writer.Write(body[300_000:])
-	requireError(t, errors.Join(err, writer.Close()), nil)
-	requireEqual(t, "status", (<-responses).Code, http.StatusOK)
-	requireEqual(t, "progress after the upload", fetchProgress(), 0)
+	require.ErrorIs(t, errors.Join(err, writer.Close()), nil)
+	require.Equal(t, "status", (<-responses).Code, http.StatusOK)
+	require.Equal(t, "progress after the upload", fetchProgress(), 0)
 }
 
 func TestCheckOfALargeObjectVerifiesASample(t *testing.T) {
@@ -74,10 +75,10 @@ func TestCheckOfALargeObjectVerifiesASample(t *testing.T) {
 	h := newHarness(t).start()
 	objects := h.publish(4, size)
 	for _, object := range objects[1:] {
-		requireError(t, os.Remove(h.formatPath("objects", object)), nil)
+		require.ErrorIs(t, os.Remove(h.formatPath("objects", object)), nil)
 	}
-	requireError(t, os.WriteFile(h.formatPath("objects", objects[2]), bytes.Repeat([]byte{1}, size), 0o600), nil)
-	requireError(t, os.WriteFile(h.formatPath("objects", objects[3]), make([]byte, size-1), 0o600), nil)
+	require.ErrorIs(t, os.WriteFile(h.formatPath("objects", objects[2]), bytes.Repeat([]byte{1}, size), 0o600), nil)
+	require.ErrorIs(t, os.WriteFile(h.formatPath("objects", objects[3]), make([]byte, size-1), 0o600), nil)
 	objects[0].SHA256[0]++ // Only a read of the whole object would notice this.
 	response := h.postWithQuery(protocol.CheckParameter, bytes.NewReader(h.encodeUpload(h.archive.PublisherKey, h.newOffer(objects...))))
 	if result, err := signing.Decode[protocol.UploadResult](response.Body.Bytes()); err != nil || !slices.Equal(result.Missing, []uint32{1, 2, 3}) {

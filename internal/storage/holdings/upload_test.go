@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestInterruptedUploadResumesAndEndsWithAReceipt(t *testing.T) {
@@ -24,19 +25,19 @@ func TestInterruptedUploadResumesAndEndsWithAReceipt(t *testing.T) {
 	objects = append(objects, objects[3]) // A duplicate is reported once.
 	offer, key := h.newOffer(objects...), h.archive.PublisherKey
 	_, result := h.post(h.encodeUpload(key, offer))
-	requireEqual(t, "missing", fmt.Sprint(result.Missing, result.Receipt), "[0 1 2 3] <nil>")
+	require.Equal(t, "missing", fmt.Sprint(result.Missing, result.Receipt), "[0 1 2 3] <nil>")
 
 	body := h.encodeUpload(key, offer, 0, 1, 2, 3)
 	response, _ := h.post(body[:len(body)-10])
-	requireEqual(t, "status", response.Code, http.StatusBadRequest)
+	require.Equal(t, "status", response.Code, http.StatusBadRequest)
 	_, result = h.post(h.encodeUpload(key, offer))
-	requireEqual(t, "missing", fmt.Sprint(result.Missing, result.Receipt), "[3] <nil>")
+	require.Equal(t, "missing", fmt.Sprint(result.Missing, result.Receipt), "[3] <nil>")
 
 	for _, included := range [][]uint32{{3, 4}, nil, {0, 1, 2, 3, 4}} {
 		_, result = h.post(h.encodeUpload(key, offer, included...))
 		receipt := changeset.Receipt{LastValidEpoch: offer.LastValidEpoch, ObjectsHash: changeset.HashObjects(objects)}
 		_, err := signing.Assemble(offer.Server, receipt, *result.Receipt).Verify(h.archive.ID)
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 	}
 }
 
@@ -73,15 +74,15 @@ func TestRefusedUploadNamesTheCause(t *testing.T) {
 			t.Errorf("status=%d body=%q, expected %d and %q", response.Code, response.Body, test.status, test.cause)
 		}
 	}
-	requireEqual(t, "stored", fmt.Sprint(h.isStored(objects[0]), h.isStored(objects[1]), h.IsFull()), "false true false")
+	require.Equal(t, "stored", fmt.Sprint(h.isStored(objects[0]), h.isStored(objects[1]), h.IsFull()), "false true false")
 }
 
 func TestDamagedCopyEarnsNoReceipt(t *testing.T) {
 	h := newHarness(t).start()
 	object := h.publish(1, 100)[0]
-	requireError(t, os.WriteFile(h.formatPath("objects", object), make([]byte, 100), 0o644), nil)
+	require.ErrorIs(t, os.WriteFile(h.formatPath("objects", object), make([]byte, 100), 0o644), nil)
 	_, result := h.post(h.encodeUpload(h.archive.PublisherKey, h.newOffer(object)))
-	requireEqual(t, "result", fmt.Sprint(result.Missing, result.Receipt, h.countCovered(object)), "[0] <nil> 0")
+	require.Equal(t, "result", fmt.Sprint(result.Missing, result.Receipt, h.countCovered(object)), "[0] <nil> 0")
 	h.upload(object)
 	h.waitForCoverage(true, object)
 }
@@ -103,14 +104,14 @@ func TestReceiptImpliesDurabilityWhereverTheDiskFails(t *testing.T) {
 		_, result := h.post(body)
 		isDone = operationCount.Load() <= failureIndex
 		if result.Receipt == nil {
-			requireEqual(t, "refused without a fault", isDone, false)
+			require.Equal(t, "refused without a fault", isDone, false)
 			continue
 		}
 		h.useMemoryDisk(disk.Crash(0, 0))
 		h.open()
 		for _, object := range objects {
 			_, err := h.ProveChunk(object, 1)
-			requireError(t, err, nil)
+			require.ErrorIs(t, err, nil)
 		}
 	}
 }
@@ -126,7 +127,7 @@ func FuzzUpload(f *testing.F) {
 		if _, result := h.post(body); result.Receipt != nil {
 			for _, object := range objects {
 				_, err := h.ProveChunk(object, 0)
-				requireError(t, err, nil)
+				require.ErrorIs(t, err, nil)
 			}
 		}
 	})

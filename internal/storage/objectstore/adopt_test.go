@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // During the second walk, directory b becomes a link to itself after its parent was listed, so its open fails with ELOOP.
@@ -16,14 +17,10 @@ func TestReadErrorOfADirectoryWithdrawsNoFileBelowIt(t *testing.T) {
 	root := t.TempDir()
 	for _, name := range strings.Fields("a b/1 b/2 b-c d") {
 		path := filepath.Join(root, name)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(name), 0o644)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(name), 0o644)))
 	}
 	store, err := objectstore.Open(t.TempDir(), objectstore.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	requireWalk := func(onFirstFile func() error, expected objectstore.AdoptCounts) {
 		t.Helper()
 		var actual objectstore.AdoptCounts
@@ -46,8 +43,6 @@ func TestReadErrorOfADirectoryWithdrawsNoFileBelowIt(t *testing.T) {
 	requireWalk(func() error {
 		return errors.Join(os.Rename(directory, moved), os.Symlink("b", directory), os.Remove(filepath.Join(root, "b-c")))
 	}, objectstore.AdoptCounts{FileCount: 2, ByteCount: 2, WithdrawnCount: 1, SkippedCount: 2})
-	if err := errors.Join(os.Remove(directory), os.Rename(moved, directory)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(os.Remove(directory), os.Rename(moved, directory)))
 	requireWalk(nil, objectstore.AdoptCounts{FileCount: 4, ByteCount: 8})
 }

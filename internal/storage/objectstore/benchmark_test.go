@@ -17,6 +17,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // fsyncOnly is the real disk without syncfs.
@@ -24,17 +25,10 @@ type fsyncOnly struct{ backend.FileSystem }
 
 func (fsyncOnly) OpenVolume(string) (backend.File, error) { return nil, errors.ErrUnsupported }
 
-func requireNoError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
-
 // startOtherWriter dirties 100 MB/s on the same volume, as other programs of a shared machine do.
 func startOtherWriter(b *testing.B) {
 	file, err := os.Create(filepath.Join(b.TempDir(), "other"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	ctx, cancel := context.WithCancel(b.Context())
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -52,7 +46,7 @@ func benchmarkBatches(b *testing.B, fileSystem backend.FileSystem, storeCount, o
 	for index := range stores {
 		var err error
 		stores[index], err = Open(b.TempDir(), Options{FileSystem: fileSystem})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		buffers[index] = make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(buffers[index])
 	}
@@ -78,7 +72,7 @@ func benchmarkBatches(b *testing.B, fileSystem backend.FileSystem, storeCount, o
 				return errors.Join(err, batch.Commit(pin))
 			})
 		}
-		requireNoError(b, group.Wait())
+		require.NoError(b, group.Wait())
 	}
 	b.ReportMetric(float64(b.N*storeCount*objectCount)/b.Elapsed().Seconds(), "files/s")
 }
@@ -117,20 +111,20 @@ func BenchmarkRange(b *testing.B) {
 	for _, size := range []int64{64 << 10, 1 << 20, 1 << 30} {
 		b.Run(fmt.Sprintf("size=%d", size), func(b *testing.B) {
 			store, err := Open(b.TempDir(), Options{})
-			requireNoError(b, err)
+			require.NoError(b, err)
 			data := make([]byte, size)
 			object, batch := content.DescribeBytes(data), store.NewBatch()
-			requireNoError(b, errors.Join(batch.Add(object, bytes.NewReader(data)), batch.Commit(nil)))
+			require.NoError(b, errors.Join(batch.Add(object, bytes.NewReader(data)), batch.Commit(nil)))
 			proof, group := make([]byte, 0, content.MaxProofSize), make([]byte, content.GroupSize)
 			for b.Loop() {
 				span := content.AlignSpan(size, rand.Int64N(size/4096)*4096, 4096)
 				reader, err := store.Open(object)
-				requireNoError(b, err)
+				require.NoError(b, err)
 				proof, err = content.AppendProof(proof[:0], reader.Tree(), size, span)
 				_, readErr := reader.ReadAt(group, span.Offset)
 				verifier, proofErr := content.NewSpanVerifier(object.ID, size, span, proof)
-				requireNoError(b, errors.Join(err, readErr, proofErr, reader.Close()))
-				requireNoError(b, verifier.Verify(span.Offset, group))
+				require.NoError(b, errors.Join(err, readErr, proofErr, reader.Close()))
+				require.NoError(b, verifier.Verify(span.Offset, group))
 			}
 		})
 	}

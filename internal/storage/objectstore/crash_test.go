@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var crashBatches = [][]testObject{
@@ -40,16 +41,16 @@ func checkAfterCrash(t *testing.T, disk *objectstoretest.Disk, acknowledged ackn
 	t.Helper()
 	store := openOnDisk(t, disk)
 	removed, err := store.Remove(listIDs(acknowledged.objects), 4, allowAll)
-	requireError(t, err, nil) // No torn pin blocks deletion.
+	require.ErrorIs(t, err, nil) // No torn pin blocks deletion.
 	if len(removed) > 0 {
 		t.Fatalf("acknowledged objects were not pinned: %v", removed)
 	}
 	for _, object := range acknowledged.objects {
-		requireError(t, readObject(store, object), nil)
+		require.ErrorIs(t, readObject(store, object), nil)
 	}
 	for _, object := range slices.Concat(crashBatches...) {
 		if _, err := store.Check(object.ID, io.Discard); err != nil {
-			requireError(t, err, objectstore.ErrNotFound) // Never a partial file under a final name.
+			require.ErrorIs(t, err, objectstore.ErrNotFound) // Never a partial file under a final name.
 		}
 	}
 	if value, err := store.LoadRecord("state"); acknowledged.recordValue > 0 && (err != nil || value[0] < acknowledged.recordValue) {
@@ -57,9 +58,9 @@ func checkAfterCrash(t *testing.T, disk *objectstoretest.Disk, acknowledged ackn
 	}
 	// Every object that remains is named by a pin, so nothing leaks.
 	_, err = store.ExpirePins(5, allowAll)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	for _, object := range slices.Concat(crashBatches...) {
-		requireError(t, readObject(store, object), objectstore.ErrNotFound)
+		require.ErrorIs(t, readObject(store, object), objectstore.ErrNotFound)
 	}
 	if names, _ := disk.List(objectstoretest.Directory + "/temporary"); len(names) > 0 {
 		t.Fatalf("temporary files remain: %v", names)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestRecoverTreeStoresOnlyVerifiedProofs(t *testing.T) {
@@ -25,13 +26,9 @@ func TestRecoverTreeStoresOnlyVerifiedProofs(t *testing.T) {
 	}
 	data[0]++
 	path := formatPath("quarantine")
-	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644)))
 	damaged, err := store.OpenDamaged(object)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer damaged.Close()
 	for candidateCount := 1; candidateCount <= 2; candidateCount++ {
 		err := damaged.RecoverTree(func(span content.Span) iter.Seq[[]byte] {

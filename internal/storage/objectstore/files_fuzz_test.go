@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // replaceSpan returns data with removedCount bytes at offset replaced by inserted.
@@ -28,17 +29,17 @@ func replaceSpan(data []byte, offset, removedCount uint16, inserted []byte) []by
 func editFile(t *testing.T, disk backend.FileSystem, filePath string, edit func([]byte) []byte) bool {
 	t.Helper()
 	file, err := disk.Open(filePath)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	info, err := file.Stat()
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	data := make([]byte, info.Size())
 	_, err = file.ReadAt(data, 0)
-	requireError(t, errors.Join(err, file.Close()), nil)
+	require.ErrorIs(t, errors.Join(err, file.Close()), nil)
 	edited := edit(bytes.Clone(data))
 	file, err = disk.Create(filePath)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	_, err = file.Write(edited)
-	requireError(t, errors.Join(err, file.Close()), nil)
+	require.ErrorIs(t, errors.Join(err, file.Close()), nil)
 	return !bytes.Equal(edited, data)
 }
 
@@ -51,16 +52,16 @@ func FuzzDamagedPinNeverReleasesItsObjectsEarly(f *testing.F) {
 	objects := []testObject{newObject(1, 10), newObject(2, 10)}
 	f.Fuzz(func(t *testing.T, offset, removedCount uint16, inserted []byte, otherName string) {
 		disk, pinDirectory := objectstoretest.NewDisk(), objectstoretest.Directory+"/pins"
-		requireError(t, putObjects(openOnDisk(t, disk), 5, objects...), nil)
+		require.ErrorIs(t, putObjects(openOnDisk(t, disk), 5, objects...), nil)
 		names, err := disk.List(pinDirectory)
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		isDamaged := editFile(t, disk, path.Join(pinDirectory, names[0]), func(data []byte) []byte { return replaceSpan(data, offset, removedCount, inserted) })
 		hasOtherFile := strings.Trim(otherName, ".") != "" && !strings.Contains(otherName, "/") && otherName != names[0]
 		if hasOtherFile {
 			file, err := disk.Create(pinDirectory + "/" + otherName)
-			requireError(t, err, nil)
+			require.ErrorIs(t, err, nil)
 			_, err = file.Write(inserted)
-			requireError(t, errors.Join(err, file.Close()), nil)
+			require.ErrorIs(t, errors.Join(err, file.Close()), nil)
 		}
 
 		store := openOnDisk(t, disk)
@@ -70,7 +71,7 @@ func FuzzDamagedPinNeverReleasesItsObjectsEarly(f *testing.F) {
 			t.Fatalf("isDamaged=%t: removed %v and %v before the pin's epoch, err=%v", isDamaged, expired, removed, err)
 		}
 		for _, object := range objects {
-			requireError(t, readObject(store, object), nil)
+			require.ErrorIs(t, readObject(store, object), nil)
 		}
 		if _, err := store.ExpirePins(1<<64-1, allowAll); err != nil || store.PinCount() != 0 {
 			t.Errorf("after the last epoch, pinCount=%d err=%v, expected no pin", store.PinCount(), err)
@@ -85,7 +86,7 @@ func FuzzRecordIsIntactOrReportedAsDamaged(f *testing.F) {
 	f.Fuzz(func(t *testing.T, expected []byte, offset, removedCount uint16, inserted []byte) {
 		disk := objectstoretest.NewDisk()
 		store := openOnDisk(t, disk)
-		requireError(t, store.SaveRecord("state", expected), nil)
+		require.ErrorIs(t, store.SaveRecord("state", expected), nil)
 		isDamaged := editFile(t, disk, objectstoretest.Directory+"/state", func(data []byte) []byte { return replaceSpan(data, offset, removedCount, inserted) })
 		if actual, err := store.LoadRecord("state"); isDamaged && !errors.Is(err, objectstore.ErrDamaged) || !isDamaged && (err != nil || !bytes.Equal(actual, expected)) {
 			t.Errorf("isDamaged=%t: LoadRecord = %x, %v; saved %x", isDamaged, actual, err, expected)
@@ -104,7 +105,7 @@ func adoptTree(t *testing.T, store *objectstore.Store, tree string) (counts obje
 func writeTree(t testing.TB, objects []testObject) string {
 	tree := t.TempDir()
 	for index, object := range objects {
-		requireError(t, os.WriteFile(filepath.Join(tree, fmt.Sprint(index)), object.data, 0o644), nil)
+		require.ErrorIs(t, os.WriteFile(filepath.Join(tree, fmt.Sprint(index)), object.data, 0o644), nil)
 	}
 	return tree
 }
@@ -113,7 +114,7 @@ func writeTree(t testing.TB, objects []testObject) string {
 func checkAdopted(t *testing.T, store *objectstore.Store, directory string, objects []testObject) {
 	t.Helper()
 	for _, object := range objects {
-		requireError(t, readObject(store, object), nil)
+		require.ErrorIs(t, readObject(store, object), nil)
 	}
 	if paths, err := filepath.Glob(filepath.Join(directory, "objects", "*", "*")); err != nil || len(paths) != len(objects) {
 		t.Errorf("objects=%q, %v, expected %d", paths, err, len(objects))
@@ -130,12 +131,12 @@ func FuzzDamagedAdoptIndexCostsOnlyHashing(f *testing.F) {
 		directory := t.TempDir()
 		store := openStore(t, directory, objectstore.Options{})
 		_, err := adoptTree(t, store, tree)
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		editFile(t, backend.OS, filepath.Join(directory, "adopted.index1"), func(data []byte) []byte {
 			return replaceSpan(data, offset, removedCount, inserted)
 		})
 		_, err = adoptTree(t, store, tree)
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		checkAdopted(t, store, directory, objects)
 	})
 }
@@ -143,11 +144,11 @@ func FuzzDamagedAdoptIndexCostsOnlyHashing(f *testing.F) {
 func TestAdoptIndexWithoutChecksumsIsStillUsed(t *testing.T) {
 	directory, object := t.TempDir(), newObject(1, 10)
 	tree, err := filepath.EvalSymlinks(writeTree(t, []testObject{object}))
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	info, err := os.Stat(filepath.Join(tree, "0"))
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	entry := map[int]any{1: []byte(filepath.Join(tree, "0")), 2: info.Size(), 3: info.ModTime().UnixNano(), 4: object.ID}
-	requireError(t, os.WriteFile(filepath.Join(directory, "adopted.index1"), signing.Encode(entry), 0o644), nil)
+	require.ErrorIs(t, os.WriteFile(filepath.Join(directory, "adopted.index1"), signing.Encode(entry), 0o644), nil)
 	store := openStore(t, directory, objectstore.Options{})
 	if counts, err := adoptTree(t, store, tree); err != nil || counts.HashedCount != 0 {
 		t.Errorf("Adopt = %+v, %v, expected no file to be hashed", counts, err)

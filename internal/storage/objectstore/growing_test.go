@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // readerFunc implements [io.Reader].
@@ -18,17 +19,13 @@ func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
 func TestObjectIsReadableWhileItIsWritten(t *testing.T) {
 	store, err := objectstore.Open(t.TempDir(), objectstore.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	data := bytes.Repeat([]byte("growing "), 1<<17)
 	object := content.DescribeBytes(data)
 	checkPrefix := func(expectedLength int) {
 		t.Helper()
 		file, err := store.OpenGrowing(object.ID)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		defer func() { _ = file.Close() }()
 		if actual, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt64)); err != nil || !bytes.Equal(actual, data[:expectedLength]) {
 			t.Errorf("read length=%d, %v; expected the first %d bytes", len(actual), err, expectedLength)
@@ -43,8 +40,6 @@ func TestObjectIsReadableWhileItIsWritten(t *testing.T) {
 		return source.Read(buffer)
 	}))
 	checkPrefix(len(data))
-	if err := errors.Join(err, batch.Commit(nil)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(err, batch.Commit(nil)))
 	checkPrefix(len(data))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // openWithDisks returns a store that writes only to its further disks, if it has any.
@@ -25,9 +26,7 @@ func openWithDisks(b *testing.B, diskCount int) *objectstore.Store {
 	if err == nil {
 		store, err = objectstore.Open(directory, options)
 	}
-	if err != nil {
-		b.Fatal(err)
-	}
+	require.NoError(b, err)
 	return store
 }
 
@@ -39,9 +38,7 @@ func BenchmarkRead(b *testing.B) {
 			err := putObjects(store, 1, object)
 			for b.Loop() {
 				reader, openErr := store.Open(object.Object)
-				if err := errors.Join(err, openErr); err != nil {
-					b.Fatal(err)
-				}
+				require.NoError(b, errors.Join(err, openErr))
 				for offset := 0; err == nil && offset < test.size; offset += len(buffer) {
 					_, err = reader.ReadAt(buffer[:min(len(buffer), test.size-offset)], int64(offset))
 				}
@@ -76,9 +73,7 @@ func BenchmarkIngest(b *testing.B) {
 						return errors.Join(err, batch.Commit(nil))
 					})
 				}
-				if err := group.Wait(); err != nil {
-					b.Fatal(err)
-				}
+				require.NoError(b, group.Wait())
 			}
 			b.ReportMetric(float64(b.N*fileCount)/b.Elapsed().Seconds(), "files/s")
 		})

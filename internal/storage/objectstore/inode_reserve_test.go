@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const limitedInodeCount = 400
@@ -33,9 +34,7 @@ func (d inodeLimitedDisk) DiskSpace(path string) (availableBytes, totalBytes int
 func TestOneBatchLeavesTheReserveOfInodes(t *testing.T) {
 	directory, disk := t.TempDir(), inodeLimitedDisk{backend.OS}
 	store, err := Open(directory, Options{FileSystem: disk})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	batch := store.NewBatch()
 	for index := 0; index < limitedInodeCount && err == nil; index++ {
 		data := fmt.Append(nil, index)

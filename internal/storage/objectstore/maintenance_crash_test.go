@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // The writes that follow an upload: a tree's rebuild, a quarantine and its refetch, and the deletion of orphans.
@@ -27,7 +28,7 @@ func TestPowerLossAtEveryMaintenanceWriteLosesNoLiveObject(t *testing.T) {
 		return errors.Join(rebuildErr, refetchErr, err)
 	}
 	damaged := objectstoretest.NewDisk()
-	requireError(t, putObjects(openOnDisk(t, damaged), 5, live, treeless, rotten, orphan), nil)
+	require.ErrorIs(t, putObjects(openOnDisk(t, damaged), 5, live, treeless, rotten, orphan), nil)
 	for _, path := range []string{treeless.formatPath(objectstoretest.Directory, "trees"), rotten.formatPath(objectstoretest.Directory, "objects")} {
 		editFile(t, damaged, path, func(data []byte) []byte { data[0]++; return data })
 	}
@@ -38,17 +39,17 @@ func TestPowerLossAtEveryMaintenanceWriteLosesNoLiveObject(t *testing.T) {
 		err := maintain(store)
 		for _, unsyncedPercent := range []int{0, 50, 100} {
 			recovered := openOnDisk(t, disk.Crash(unsyncedPercent, uint64(failureIndex)))
-			requireError(t, readObject(recovered, live), nil)
-			requireError(t, maintain(recovered), nil)
+			require.ErrorIs(t, readObject(recovered, live), nil)
+			require.ErrorIs(t, maintain(recovered), nil)
 			for _, object := range []testObject{live, treeless, rotten} {
-				requireError(t, readObject(recovered, object), nil)
+				require.ErrorIs(t, readObject(recovered, object), nil)
 			}
 			if err := readObject(recovered, orphan); !errors.Is(err, objectstore.ErrNotFound) {
 				t.Errorf("failureIndex=%d unsyncedPercent=%d: reading the orphan returned %v, expected ErrNotFound", failureIndex, unsyncedPercent, err)
 			}
 		}
 		if mutationCount.Load() <= failureIndex {
-			requireError(t, err, nil)
+			require.ErrorIs(t, err, nil)
 			t.Logf("mutationCount=%d", failureIndex)
 			return
 		}

@@ -9,15 +9,16 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // openAndClose returns the descriptor that a reader of object has used.
 func openAndClose(t *testing.T, store *objectstore.Store, object testObject) *os.File {
 	t.Helper()
 	reader, err := store.Open(object.Object)
-	requireError(t, err, nil)
-	requireError(t, reader.Close(), nil)
-	requireError(t, reader.Close(), fs.ErrClosed)
+	require.ErrorIs(t, err, nil)
+	require.ErrorIs(t, reader.Close(), nil)
+	require.ErrorIs(t, reader.Close(), fs.ErrClosed)
 	return reader.File()
 }
 
@@ -26,32 +27,32 @@ func TestCachedDescriptorIsClosedWhenItsObjectIsGone(t *testing.T) {
 	for name, removeObject := range map[string]func(t *testing.T, store *objectstore.Store, path string){
 		"removed": func(t *testing.T, store *objectstore.Store, _ string) {
 			_, err := store.Remove([]content.ID{object.ID}, 100, func(content.ID) (bool, error) { return true, nil })
-			requireError(t, err, nil)
+			require.ErrorIs(t, err, nil)
 		},
 		"quarantined": func(t *testing.T, store *objectstore.Store, path string) {
-			requireError(t, os.WriteFile(path, make([]byte, object.Size), 0o600), nil)
+			require.ErrorIs(t, os.WriteFile(path, make([]byte, object.Size), 0o600), nil)
 			_, err := store.Check(object.ID, io.Discard)
-			requireError(t, err, objectstore.ErrDamaged)
+			require.ErrorIs(t, err, objectstore.ErrDamaged)
 		},
 		"deleted by another program": func(t *testing.T, store *objectstore.Store, path string) {
-			requireError(t, os.Remove(path), nil)
+			require.ErrorIs(t, os.Remove(path), nil)
 			_, err := store.Open(object.Object)
-			requireError(t, err, objectstore.ErrNotFound)
+			require.ErrorIs(t, err, objectstore.ErrNotFound)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
 			store := openStore(t, directory, objectstore.Options{})
-			requireError(t, putObjects(store, 1, object), nil)
+			require.ErrorIs(t, putObjects(store, 1, object), nil)
 			file := openAndClose(t, store, object)
 			if openAndClose(t, store, object) != file {
 				t.Fatal("the second reader opened the file again")
 			}
 			removeObject(t, store, object.formatPath(directory, "objects"))
 			_, err := file.Stat()
-			requireError(t, err, fs.ErrClosed)
+			require.ErrorIs(t, err, fs.ErrClosed)
 			_, err = store.Open(object.Object)
-			requireError(t, err, objectstore.ErrNotFound)
+			require.ErrorIs(t, err, objectstore.ErrNotFound)
 		})
 	}
 }
@@ -59,21 +60,21 @@ func TestCachedDescriptorIsClosedWhenItsObjectIsGone(t *testing.T) {
 func TestReplacedFileIsOpenedAgain(t *testing.T) {
 	directory, object := t.TempDir(), newObject(1, 50_000)
 	store, path := openStore(t, directory, objectstore.Options{}), object.formatPath(directory, "objects")
-	requireError(t, putObjects(store, 1, object), nil)
+	require.ErrorIs(t, putObjects(store, 1, object), nil)
 	readTree := func() error {
 		reader, err := store.Open(object.Object)
-		requireError(t, err, nil)
+		require.ErrorIs(t, err, nil)
 		defer func() { _ = reader.Close() }()
 		_, err = reader.CachedTree().ReadAt(make([]byte, 1), 0)
 		return err
 	}
-	requireError(t, readTree(), nil)
+	require.ErrorIs(t, readTree(), nil)
 	original, err := os.Stat(path)
-	requireError(t, err, nil)
-	requireError(t, os.WriteFile(path+".new", make([]byte, object.Size), original.Mode()), nil)
-	requireError(t, os.Chtimes(path+".new", original.ModTime(), original.ModTime()), nil)
-	requireError(t, os.Rename(path+".new", path), nil)
-	requireError(t, readTree(), content.ErrMismatch)
+	require.ErrorIs(t, err, nil)
+	require.ErrorIs(t, os.WriteFile(path+".new", make([]byte, object.Size), original.Mode()), nil)
+	require.ErrorIs(t, os.Chtimes(path+".new", original.ModTime(), original.ModTime()), nil)
+	require.ErrorIs(t, os.Rename(path+".new", path), nil)
+	require.ErrorIs(t, readTree(), content.ErrMismatch)
 }
 
 func TestEvictedDescriptorIsClosedByItsLastReader(t *testing.T) {
@@ -82,9 +83,9 @@ func TestEvictedDescriptorIsClosedByItsLastReader(t *testing.T) {
 	for seed := range 300 {
 		objects = append(objects, newObject(seed, 100))
 	}
-	requireError(t, putObjects(store, 1, objects...), nil)
+	require.ErrorIs(t, putObjects(store, 1, objects...), nil)
 	reader, err := store.Open(objects[0].Object)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	for _, object := range objects[1:] {
 		openAndClose(t, store, object)
 	}
@@ -92,7 +93,7 @@ func TestEvictedDescriptorIsClosedByItsLastReader(t *testing.T) {
 	if err != nil || !bytes.Equal(actual, objects[0].data) {
 		t.Fatalf("read after the eviction: length=%d err=%v", len(actual), err)
 	}
-	requireError(t, reader.Close(), nil)
+	require.ErrorIs(t, reader.Close(), nil)
 	_, err = reader.File().Stat()
-	requireError(t, err, fs.ErrClosed)
+	require.ErrorIs(t, err, fs.ErrClosed)
 }

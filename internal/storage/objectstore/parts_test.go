@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // callbackReader calls itself, and has no bytes.
@@ -21,9 +22,9 @@ const prefixSize = 1 << 20
 
 func commitAndCheck(t *testing.T, store *objectstore.Store, batch *objectstore.Batch, object content.Object) {
 	t.Helper()
-	requireError(t, batch.Commit(nil), nil)
+	require.ErrorIs(t, batch.Commit(nil), nil)
 	_, err := store.Check(object.ID, io.Discard)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 }
 
 // A reload opens the second store while a write of the first has the part open, and later receives wrong bytes.
@@ -38,14 +39,14 @@ func TestWriteOfThePreviousStoreCannotChangeARestoredPart(t *testing.T) {
 		part := store.TakeParts()[0]
 		defer func() { _ = part.File.Close() }()
 		source := io.MultiReader(io.NewSectionReader(part.File, 0, part.Size), bytes.NewReader(data[prefixSize:]))
-		requireError(t, batch.AddResumable(object, source, part), nil)
+		require.ErrorIs(t, batch.AddResumable(object, source, part), nil)
 	})
 	previous := openStore(t, directory, objectstore.Options{}).NewBatch()
 	source := io.MultiReader(bytes.NewReader(data[:prefixSize]), reloadAndResume, bytes.NewReader(make([]byte, prefixSize)))
 	err := previous.AddResumable(object, source, objectstore.Part{})
-	requireError(t, previous.Commit(nil), nil)
+	require.ErrorIs(t, previous.Commit(nil), nil)
 	commitAndCheck(t, store, batch, object)
-	requireError(t, err, objectstore.ErrCancelled)
+	require.ErrorIs(t, err, objectstore.ErrCancelled)
 }
 
 func TestLateWriteOfThePreviousStoreUsesAnotherTemporaryFile(t *testing.T) {
@@ -53,8 +54,8 @@ func TestLateWriteOfThePreviousStoreUsesAnotherTemporaryFile(t *testing.T) {
 	previous := openStore(t, directory, objectstore.Options{}).NewBatch()
 	store := openStore(t, directory, objectstore.Options{})
 	batch := store.NewBatch()
-	requireError(t, batch.Add(content.DescribeBytes(data), bytes.NewReader(data)), nil)
-	requireError(t, previous.Add(content.DescribeBytes(lateData), bytes.NewReader(lateData)), nil)
+	require.ErrorIs(t, batch.Add(content.DescribeBytes(data), bytes.NewReader(data)), nil)
+	require.ErrorIs(t, previous.Add(content.DescribeBytes(lateData), bytes.NewReader(lateData)), nil)
 	commitAndCheck(t, store, batch, content.DescribeBytes(data))
-	requireError(t, previous.Commit(nil), nil)
+	require.ErrorIs(t, previous.Commit(nil), nil)
 }

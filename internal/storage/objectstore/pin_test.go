@@ -9,15 +9,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestReadErrorDeletesNoPinWhoseRenameWasLost(t *testing.T) {
 	disk := objectstoretest.NewDisk()
 	openStore := func() *objectstore.Store {
 		store, err := objectstore.Open(objectstoretest.Directory, objectstore.Options{FileSystem: disk})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		return store
 	}
 	openStore().Pin(0, 10, []content.ID{{1}}, nil).Close()

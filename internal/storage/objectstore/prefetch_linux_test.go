@@ -4,14 +4,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestIsInPageCacheTellsWrittenBytesFromUnreadOnes(t *testing.T) {
 	const holeOffset = 64<<20 + 1
 	file, err := os.Create(filepath.Join(t.TempDir(), "sparse"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer func() { _ = file.Close() }()
 	for _, offset := range []int64{1, 2 * holeOffset} {
 		if _, err := file.WriteAt([]byte{1}, offset); err != nil {

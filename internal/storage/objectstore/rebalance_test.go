@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // interruptedLookup runs onStat before the first Stat of path.
@@ -29,18 +30,18 @@ func (f interruptedLookup) Stat(path string) (fs.FileInfo, error) {
 func TestLookupFindsAnObjectThatMovesToADiskThatItHasTried(t *testing.T) {
 	home, further, object := t.TempDir(), t.TempDir(), newObject(1, 100)
 	store := openStore(t, home, objectstore.Options{})
-	requireError(t, errors.Join(putObjects(store, 5, object), store.Disks.Prepare(further, false)), nil)
+	require.ErrorIs(t, errors.Join(putObjects(store, 5, object), store.Disks.Prepare(further, false)), nil)
 	store = openStore(t, home, objectstore.Options{
 		Disks: objectstore.DiskOptions{Layout: objectstore.DiskLayout{Directories: []string{further}, Draining: []string{home}}},
 		FileSystem: interruptedLookup{backend.OS, objectstore.FormatObjectPath(home, object.ID), sync.OnceFunc(func() {
-			requireError(t, store.Rebalance(t.Context(), nil), nil)
+			require.ErrorIs(t, store.Rebalance(t.Context(), nil), nil)
 		})},
 	})
 	if isPresent, err := store.Has(object.Object); !isPresent || err != nil {
 		t.Errorf("isPresent=%t err=%v, expected the moved object", isPresent, err)
 	}
 	_, err := os.Stat(objectstore.FormatObjectPath(further, object.ID))
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 }
 
 // A move from a directory to itself would delete the only copy. A link stands in for a device at two mount points.
@@ -48,10 +49,10 @@ func TestOneDiskAtTwoPathsLosesNoObject(t *testing.T) {
 	for _, isLinkedWhileAttached := range []bool{false, true} {
 		home, first, second, object := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "second"), newObject(1, 100)
 		store := openStore(t, home, objectstore.Options{})
-		requireError(t, errors.Join(store.Disks.Prepare(first, false), store.Disks.Prepare(second, false)), nil)
+		require.ErrorIs(t, errors.Join(store.Disks.Prepare(first, false), store.Disks.Prepare(second, false)), nil)
 		options := objectstore.Options{Disks: objectstore.DiskOptions{Layout: objectstore.DiskLayout{Directories: []string{first, second}, Draining: []string{home, second}}}}
 		store = openStore(t, home, options)
-		requireError(t, errors.Join(putObjects(store, 5, object), os.RemoveAll(second), os.Symlink(first, second)), nil)
+		require.ErrorIs(t, errors.Join(putObjects(store, 5, object), os.RemoveAll(second), os.Symlink(first, second)), nil)
 		options.Disks.Layout.Draining = []string{home, first}
 		store.Disks.SetLayout(options.Disks.Layout)
 		if !isLinkedWhileAttached {

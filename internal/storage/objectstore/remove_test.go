@@ -8,6 +8,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // lstatErrorDisk fails each Lstat with err, unless err is nil.
@@ -26,8 +27,8 @@ func (d *lstatErrorDisk) Lstat(path string) (fs.FileInfo, error) {
 func TestRemoveReportsAFailedLstat(t *testing.T) {
 	disk := &lstatErrorDisk{FileSystem: backend.OS}
 	store, object := openStore(t, t.TempDir(), objectstore.Options{FileSystem: disk}), newObject(1, 100)
-	requireError(t, putObjects(store, 5, object), nil)
+	require.ErrorIs(t, putObjects(store, 5, object), nil)
 	disk.err = syscall.EIO
 	_, err := store.Remove([]content.ID{object.ID}, 6, allowAll)
-	requireError(t, err, syscall.EIO)
+	require.ErrorIs(t, err, syscall.EIO)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // largeSize is above the size from which a tree is stored.
@@ -35,17 +36,10 @@ func (o testObject) formatPath(directory, kind string) string {
 	return filepath.Join(directory, kind, o.ID.String()[:2], o.ID.String())
 }
 
-func requireError(t testing.TB, actual, expected error) {
-	t.Helper()
-	if !errors.Is(actual, expected) {
-		t.Fatalf("err=%v, expected %v", actual, expected)
-	}
-}
-
 func openStore(t testing.TB, directory string, options objectstore.Options) *objectstore.Store {
 	t.Helper()
 	store, err := objectstore.Open(directory, options)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 	return store
 }
 
@@ -93,14 +87,14 @@ func TestObjectsArePlainFiles(t *testing.T) {
 	for seed, size := range []int{0, 1, 16 << 10, 16<<10 + 1, 128 << 10, 128<<10 + 1, 5<<20 + 3} {
 		objects = append(objects, newObject(seed, size))
 	}
-	requireError(t, putObjects(store, 5, objects...), nil)
+	require.ErrorIs(t, putObjects(store, 5, objects...), nil)
 	for _, object := range objects {
-		requireError(t, readObject(store, object), nil)
+		require.ErrorIs(t, readObject(store, object), nil)
 		if data, err := os.ReadFile(object.formatPath(directory, "objects")); err != nil || !bytes.Equal(data, object.data) {
 			t.Errorf("size=%d: err=%v, or the file has other bytes", object.Size, err)
 		}
 	}
-	requireError(t, readObject(store, newObject(99, 10)), objectstore.ErrNotFound)
+	require.ErrorIs(t, readObject(store, newObject(99, 10)), objectstore.ErrNotFound)
 }
 
 func TestBothHashesAndTheSizeAreChecked(t *testing.T) {
@@ -113,19 +107,19 @@ func TestBothHashesAndTheSizeAreChecked(t *testing.T) {
 		wrongSize.Size--
 		batch := store.NewBatch()
 		for _, invalid := range []content.Object{wrongID, wrongSHA256, wrongSize} {
-			requireError(t, batch.Add(invalid, bytes.NewReader(object.data)), content.ErrMismatch)
+			require.ErrorIs(t, batch.Add(invalid, bytes.NewReader(object.data)), content.ErrMismatch)
 		}
-		requireError(t, batch.Add(object.Object, bytes.NewReader(object.data[1:])), io.ErrUnexpectedEOF)
-		requireError(t, batch.Add(object.Object, bytes.NewReader(nil)), io.ErrUnexpectedEOF)
-		requireError(t, batch.Commit(nil), nil)
+		require.ErrorIs(t, batch.Add(object.Object, bytes.NewReader(object.data[1:])), io.ErrUnexpectedEOF)
+		require.ErrorIs(t, batch.Add(object.Object, bytes.NewReader(nil)), io.ErrUnexpectedEOF)
+		require.ErrorIs(t, batch.Commit(nil), nil)
 		if names, _ := filepath.Glob(filepath.Join(directory, "*", "*")); len(names) != 0 || store.Usage().UsedBytes != 0 {
 			t.Errorf("refused objects left files=%v usage=%+v", names, store.Usage())
 		}
 		// A false description of a stored object is refused, and does not harm the object.
-		requireError(t, putObjects(store, 5, object), nil)
-		requireError(t, batch.AddStored(wrongSHA256), content.ErrMismatch)
-		requireError(t, batch.AddStored(wrongSize), content.ErrMismatch)
-		requireError(t, readObject(store, object), nil)
+		require.ErrorIs(t, putObjects(store, 5, object), nil)
+		require.ErrorIs(t, batch.AddStored(wrongSHA256), content.ErrMismatch)
+		require.ErrorIs(t, batch.AddStored(wrongSize), content.ErrMismatch)
+		require.ErrorIs(t, readObject(store, object), nil)
 	}
 }
 
@@ -133,31 +127,31 @@ func TestQuotaCountsTemporaryFilesAndSurvivesARecount(t *testing.T) {
 	directory, first, second := t.TempDir(), newObject(1, largeSize), newObject(2, largeSize)
 	store := openStore(t, directory, objectstore.Options{QuotaBytes: largeSize * 3 / 2})
 	batch := store.NewBatch()
-	requireError(t, batch.Add(first.Object, bytes.NewReader(first.data)), nil)
-	requireError(t, store.NewBatch().Add(second.Object, bytes.NewReader(second.data)), objectstore.ErrFull)
-	requireError(t, batch.Commit(nil), nil)
+	require.ErrorIs(t, batch.Add(first.Object, bytes.NewReader(first.data)), nil)
+	require.ErrorIs(t, store.NewBatch().Add(second.Object, bytes.NewReader(second.data)), objectstore.ErrFull)
+	require.ErrorIs(t, batch.Commit(nil), nil)
 	reopened := openStore(t, directory, objectstore.Options{})
-	requireError(t, reopened.Recount(first.ID[0]), nil)
+	require.ErrorIs(t, reopened.Recount(first.ID[0]), nil)
 	if expected := objectstore.Footprint(largeSize); store.Usage().UsedBytes != expected || reopened.Usage().UsedBytes != expected {
 		t.Errorf("usage=%+v recounted=%+v, expected usedBytes=%d", store.Usage(), reopened.Usage(), expected)
 	}
 	_, err := store.Remove([]content.ID{first.ID}, 0, allowAll)
-	requireError(t, err, nil)
-	requireError(t, putObjects(store, 5, second), nil)
+	require.ErrorIs(t, err, nil)
+	require.ErrorIs(t, putObjects(store, 5, second), nil)
 }
 
 func TestDiskReserveIsLeftFree(t *testing.T) {
 	disk := objectstoretest.NewDisk()
 	disk.AvailableBytes.Store(2<<30 + largeSize/2)
 	store := openOnDisk(t, disk)
-	requireError(t, putObjects(store, 5, newObject(1, largeSize)), objectstore.ErrFull)
-	requireError(t, putObjects(store, 5, newObject(2, 100)), nil)
+	require.ErrorIs(t, putObjects(store, 5, newObject(1, largeSize)), objectstore.ErrFull)
+	require.ErrorIs(t, putObjects(store, 5, newObject(2, 100)), nil)
 }
 
 func TestCheckRebuildsTreesAndQuarantinesDamage(t *testing.T) {
 	directory, object := t.TempDir(), newObject(1, largeSize)
 	store := openStore(t, directory, objectstore.Options{})
-	requireError(t, putObjects(store, 5, object), nil)
+	require.ErrorIs(t, putObjects(store, 5, object), nil)
 	expectedUsage := store.Usage().UsedBytes
 	treePath := object.formatPath(directory, "trees")
 	for _, damageErr := range []func() error{
@@ -165,22 +159,22 @@ func TestCheckRebuildsTreesAndQuarantinesDamage(t *testing.T) {
 		func() error { return os.Truncate(treePath, 10) },
 		func() error { return os.RemoveAll(filepath.Join(directory, "trees")) },
 	} {
-		requireError(t, damageErr(), nil)
+		require.ErrorIs(t, damageErr(), nil)
 		if readObject(store, object) == nil {
 			t.Fatal("a damaged tree gave a proof")
 		}
 		_, err := store.Check(object.ID, io.Discard)
-		requireError(t, errors.Join(err, readObject(store, object)), nil)
+		require.ErrorIs(t, errors.Join(err, readObject(store, object)), nil)
 	}
 	rotten := slices.Concat(object.data[:1000], []byte{^object.data[1000]}, object.data[1001:])
-	requireError(t, os.WriteFile(object.formatPath(directory, "objects"), rotten, 0o644), nil)
+	require.ErrorIs(t, os.WriteFile(object.formatPath(directory, "objects"), rotten, 0o644), nil)
 	_, err := store.Check(object.ID, io.Discard)
-	requireError(t, err, objectstore.ErrDamaged)
-	requireError(t, readObject(store, object), objectstore.ErrNotFound)
+	require.ErrorIs(t, err, objectstore.ErrDamaged)
+	require.ErrorIs(t, readObject(store, object), objectstore.ErrNotFound)
 	if kept, _ := os.ReadFile(object.formatPath(directory, "quarantine")); !bytes.Equal(kept, rotten) {
 		t.Error("the damaged copy was not kept")
 	}
-	requireError(t, errors.Join(putObjects(store, 5, object), store.Recount(object.ID[0])), nil)
+	require.ErrorIs(t, errors.Join(putObjects(store, 5, object), store.Recount(object.ID[0])), nil)
 	if actual := store.Usage().UsedBytes; actual != expectedUsage {
 		t.Errorf("usedBytes=%d after the refetch, expected %d", actual, expectedUsage)
 	}
@@ -189,7 +183,7 @@ func TestCheckRebuildsTreesAndQuarantinesDamage(t *testing.T) {
 func TestTransientErrorsAreNotDamage(t *testing.T) {
 	disk, object := objectstoretest.NewDisk(), newObject(1, largeSize)
 	store := openOnDisk(t, disk)
-	requireError(t, putObjects(store, 5, object), nil)
+	require.ErrorIs(t, putObjects(store, 5, object), nil)
 	for _, injected := range []error{syscall.EMFILE, syscall.ENOMEM, os.ErrNotExist} {
 		disk.SetHook(func(string, string) error { return injected })
 		_, checkErr := store.Check(object.ID, io.Discard)
@@ -198,18 +192,18 @@ func TestTransientErrorsAreNotDamage(t *testing.T) {
 		}
 	}
 	disk.SetHook(func(string, string) error { return nil })
-	requireError(t, readObject(store, object), nil)
+	require.ErrorIs(t, readObject(store, object), nil)
 }
 
 func TestDamageOnAReadOnlyDiskIsRemembered(t *testing.T) {
 	disk, object := objectstoretest.NewDisk(), newObject(1, 100)
 	store := openOnDisk(t, disk)
-	requireError(t, putObjects(store, 5, object), nil)
+	require.ErrorIs(t, putObjects(store, 5, object), nil)
 	disk.SetHook(func(operation, _ string) error {
 		return map[string]error{"ReadAt": syscall.EIO, "Rename": syscall.EROFS}[operation]
 	})
 	_, err := store.Check(object.ID, io.Discard)
-	requireError(t, err, objectstore.ErrDamaged)
+	require.ErrorIs(t, err, objectstore.ErrDamaged)
 	if isPresent, err := store.Has(object.Object); isPresent || err != nil {
 		t.Errorf("Has = %v, %v, expected false", isPresent, err)
 	}
@@ -218,13 +212,13 @@ func TestDamageOnAReadOnlyDiskIsRemembered(t *testing.T) {
 func TestMissingDirectoryIsNeverCreated(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "data")
 	_, err := objectstore.Open(directory, objectstore.Options{})
-	requireError(t, err, backend.ErrUnmounted)
-	requireError(t, os.Mkdir(directory, 0o755), nil)
+	require.ErrorIs(t, err, backend.ErrUnmounted)
+	require.ErrorIs(t, os.Mkdir(directory, 0o755), nil)
 	store := openStore(t, directory, objectstore.Options{})
-	requireError(t, os.Remove(directory), nil)
-	requireError(t, putObjects(store, 5, newObject(1, 100)), backend.ErrUnmounted)
+	require.ErrorIs(t, os.Remove(directory), nil)
+	require.ErrorIs(t, putObjects(store, 5, newObject(1, 100)), backend.ErrUnmounted)
 	_, err = os.Stat(directory)
-	requireError(t, err, os.ErrNotExist)
+	require.ErrorIs(t, err, os.ErrNotExist)
 	if store.PinCount() != 0 {
 		t.Error("a pin that was never written is still counted")
 	}
@@ -233,7 +227,7 @@ func TestMissingDirectoryIsNeverCreated(t *testing.T) {
 func TestPinsProtectUntilTheirEpoch(t *testing.T) {
 	directory, shared, early := t.TempDir(), newObject(1, 100), newObject(2, largeSize)
 	store := openStore(t, directory, objectstore.Options{})
-	requireError(t, errors.Join(putObjects(store, 5, shared, early), putObjects(store, 9, shared)), nil)
+	require.ErrorIs(t, errors.Join(putObjects(store, 5, shared, early), putObjects(store, 9, shared)), nil)
 	store = openStore(t, directory, objectstore.Options{})
 	if removed, err := store.Remove([]content.ID{shared.ID, early.ID}, 4, allowAll); len(removed) != 0 || err != nil {
 		t.Fatalf("Remove of pinned objects = %v, %v", removed, err)
@@ -254,21 +248,21 @@ func TestPinsProtectUntilTheirEpoch(t *testing.T) {
 func TestDamagedPinBlocksDeletionUntilItExpires(t *testing.T) {
 	directory, object := t.TempDir(), newObject(1, 100)
 	store := openStore(t, directory, objectstore.Options{})
-	requireError(t, putObjects(store, 5, object), nil)
+	require.ErrorIs(t, putObjects(store, 5, object), nil)
 	pinPaths, _ := filepath.Glob(filepath.Join(directory, "pins", "5-*"))
-	requireError(t, os.Truncate(pinPaths[0], 40), nil)
+	require.ErrorIs(t, os.Truncate(pinPaths[0], 40), nil)
 	_, err := store.Remove([]content.ID{object.ID}, 4, allowAll)
-	requireError(t, err, objectstore.ErrDamaged)
-	requireError(t, readObject(store, object), nil)
+	require.ErrorIs(t, err, objectstore.ErrDamaged)
+	require.ErrorIs(t, readObject(store, object), nil)
 	_, err = store.Remove([]content.ID{object.ID}, 5, allowAll)
-	requireError(t, err, nil)
-	requireError(t, readObject(store, object), objectstore.ErrNotFound)
+	require.ErrorIs(t, err, nil)
+	require.ErrorIs(t, readObject(store, object), objectstore.ErrNotFound)
 }
 
 func TestPinThatACrashToreBlocksNoDeletion(t *testing.T) {
 	directory, object := t.TempDir(), newObject(1, 100)
-	requireError(t, putObjects(openStore(t, directory, objectstore.Options{}), 5, object), nil)
-	requireError(t, os.WriteFile(filepath.Join(directory, "pins", "900-00.new"), []byte("torn"), 0o644), nil)
+	require.ErrorIs(t, putObjects(openStore(t, directory, objectstore.Options{}), 5, object), nil)
+	require.ErrorIs(t, os.WriteFile(filepath.Join(directory, "pins", "900-00.new"), []byte("torn"), 0o644), nil)
 	removed, err := openStore(t, directory, objectstore.Options{}).Remove([]content.ID{object.ID}, 5, allowAll)
 	if len(removed) != 1 || err != nil {
 		t.Errorf("Remove = %v, %v; expected one removed object", removed, err)

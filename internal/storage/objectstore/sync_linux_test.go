@@ -12,12 +12,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore/objectstoretest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // The syncfs of procfs does nothing, as that of FUSE may.
 func TestVolumeSyncIsRefusedOnAnUnlistedFileSystem(t *testing.T) {
 	_, err := backend.OS.OpenVolume("/proc")
-	requireError(t, err, errors.ErrUnsupported)
+	require.ErrorIs(t, err, errors.ErrUnsupported)
 }
 
 // recordOperations returns a function that lists "OPERATION PATH" for each use of disk since this call.
@@ -36,9 +37,9 @@ func recordOperations(disk *objectstoretest.Disk) func() []string {
 func TestCommitSyncsTheBytesOfAnExistingCopy(t *testing.T) {
 	disk, object := objectstoretest.NewDisk(), newObject(1, 100)
 	store := openOnDisk(t, disk)
-	requireError(t, putObjects(store, 5, object), nil)
+	require.ErrorIs(t, putObjects(store, 5, object), nil)
 	listOperations, batch := recordOperations(disk), store.NewBatch()
-	requireError(t, errors.Join(batch.AddStored(object.Object), batch.Commit(nil)), nil)
+	require.ErrorIs(t, errors.Join(batch.AddStored(object.Object), batch.Commit(nil)), nil)
 	if operations := listOperations(); !slices.ContainsFunc(operations, func(operation string) bool {
 		return strings.HasPrefix(operation, "Sync ") && strings.HasSuffix(operation, object.ID.String())
 	}) {
@@ -49,12 +50,12 @@ func TestCommitSyncsTheBytesOfAnExistingCopy(t *testing.T) {
 func TestQuarantinedCopyIsDeletedOnlyAfterItsReplacementIsSynced(t *testing.T) {
 	disk, object := objectstoretest.NewDisk(), newObject(1, 100)
 	store := openOnDisk(t, disk)
-	requireError(t, putObjects(store, 5, object), nil)
+	require.ErrorIs(t, putObjects(store, 5, object), nil)
 	disk.SetHook(func(operation, _ string) error { return map[string]error{"ReadAt": syscall.EIO}[operation] })
 	_, err := store.Check(object.ID, io.Discard)
-	requireError(t, err, objectstore.ErrDamaged)
+	require.ErrorIs(t, err, objectstore.ErrDamaged)
 	listOperations := recordOperations(disk)
-	requireError(t, putObjects(store, 6, object), nil)
+	require.ErrorIs(t, putObjects(store, 6, object), nil)
 	operations := listOperations()
 	index := slices.IndexFunc(operations, func(operation string) bool {
 		return strings.HasPrefix(operation, "Remove ") && strings.Contains(operation, "quarantine")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // writebackDisk models Linux after another process has seen a writeback error: only the descriptors
@@ -57,7 +58,7 @@ func TestWritebackErrorFailsTheCommit(t *testing.T) {
 		batch := openFailingStore().NewBatch()
 		for index := range objectCount {
 			object := newObject(1, 100+index)
-			requireError(t, batch.Add(object.Object, bytes.NewReader(object.data)), nil)
+			require.ErrorIs(t, batch.Add(object.Object, bytes.NewReader(object.data)), nil)
 		}
 		if batch.Commit(nil) == nil {
 			t.Errorf("objectCount=%d: Commit succeeded after a writeback error", objectCount)
@@ -74,12 +75,12 @@ func TestWritebackErrorFailsTheCommit(t *testing.T) {
 func TestOpenDeletesOnlyItsOwnTemporaryFiles(t *testing.T) {
 	directory := t.TempDir()
 	ownPath, foreignPath := filepath.Join(directory, "temporary", "17"), filepath.Join(directory, "temporary", "thesis.tex")
-	requireError(t, os.Mkdir(filepath.Dir(ownPath), 0o755), nil)
-	requireError(t, os.WriteFile(ownPath, nil, 0o644), nil)
-	requireError(t, os.WriteFile(foreignPath, nil, 0o644), nil)
+	require.ErrorIs(t, os.Mkdir(filepath.Dir(ownPath), 0o755), nil)
+	require.ErrorIs(t, os.WriteFile(ownPath, nil, 0o644), nil)
+	require.ErrorIs(t, os.WriteFile(foreignPath, nil, 0o644), nil)
 	openStore(t, directory, objectstore.Options{})
 	_, err := os.Stat(ownPath)
-	requireError(t, err, os.ErrNotExist)
+	require.ErrorIs(t, err, os.ErrNotExist)
 	_, err = os.Stat(foreignPath)
-	requireError(t, err, nil)
+	require.ErrorIs(t, err, nil)
 }

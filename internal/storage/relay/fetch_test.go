@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const largeSize = 20 << 20
@@ -28,12 +29,12 @@ func TestBytesPassTwoHoldersBeforeThePushEnds(t *testing.T) {
 	pushed := make(chan error, 1)
 	go func() { pushed <- holders[0].pushUpload(upload, reader) }()
 	_, err := writer.Write(upload.data[:largeSize/2])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if result := holders[2].waitForJob(t, "job", largeSize/4); result.ReceivedBytes == nil {
 		t.Fatalf("result=%+v after half of the bytes, expected progress", result)
 	}
 	_, err = writer.Write(upload.data[largeSize/2:])
-	requireNoError(t, errors.Join(err, writer.Close(), <-pushed))
+	require.NoError(t, errors.Join(err, writer.Close(), <-pushed))
 	holders[1].requireReceipt(t, "job", upload)
 	holders[2].requireReceipt(t, "job", upload)
 	if actual := holders[0].sentBytes.Load(); actual != int64(len(upload.data)) {
@@ -66,7 +67,7 @@ func TestFaultySourceCostsOnlyTime(t *testing.T) {
 				return test.fault(request, data)
 			}
 			for _, source := range holders[:2] {
-				requireNoError(t, source.pushUpload(upload, bytes.NewReader(upload.data)))
+				require.NoError(t, source.pushUpload(upload, bytes.NewReader(upload.data)))
 			}
 			holders[2].startJob(t, "job", upload, 0, 1)
 			holders[2].requireReceipt(t, "job", upload)
@@ -123,7 +124,7 @@ func TestSlowJobContinuesForAnObjectThatIsRetired(t *testing.T) {
 	holders, upload := startHolders(t), newUpload(100_000)
 	holders[0].ledger.Publish(map[string][]byte{"file": upload.data})
 	holders[0].ledger.Retire("mistake", "file")
-	requireNoError(t, holders[0].pushUpload(upload, bytes.NewReader(upload.data)))
+	require.NoError(t, holders[0].pushUpload(upload, bytes.NewReader(upload.data)))
 	holders[0].fault = func(_ *http.Request, _ int64, data []byte) []byte {
 		time.Sleep(time.Duration(len(data)) * 10 * time.Microsecond) // 100 kB/s
 		return data
@@ -136,7 +137,7 @@ func TestObjectWithoutAnHonestSourceEarnsNoReceipt(t *testing.T) {
 	t.Parallel()
 	holders, upload := startHolders(t), newUpload(1000, 2000)
 	holders[0].fault = func(_ *http.Request, _ int64, data []byte) []byte { return make([]byte, len(data)) }
-	requireNoError(t, holders[0].pushUpload(upload, bytes.NewReader(upload.data)))
+	require.NoError(t, holders[0].pushUpload(upload, bytes.NewReader(upload.data)))
 	holders[1].Close()
 	holders[2].startJob(t, "job", upload, holderCount, 0, 1)
 	if result := holders[2].waitForJob(t, "job", 1<<60); result.Receipt != nil || !slices.Equal(result.Missing, []uint32{0, 1}) {
@@ -152,7 +153,7 @@ func TestInterruptedJobLeavesItsOffset(t *testing.T) {
 	go func() { pushed <- holders[0].pushUpload(upload, reader) }()
 	defer func() { _, _ = writer.Close(), <-pushed }()
 	_, err := writer.Write(upload.data[:largeSize/2])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, interrupt := range []func(){
 		func() { holders[1].startJob(t, "other", upload, holderCount) },
 		func() { _, _ = holders[1].postUpload(protocol.JobParameter+"=job&"+protocol.CancelParameter, nil) },

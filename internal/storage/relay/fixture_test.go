@@ -19,6 +19,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/receiver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/relay"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -53,19 +54,12 @@ func (w faultyWriter) Write(data []byte) (int, error) {
 
 func (w faultyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startHolders gives each holder a link so slow that a large object takes two connections.
 func startHolders(t testing.TB) (holders []*holder) {
 	ledger, policy := ledgertest.Open(t, archive), archive.Genesis.Policy
 	for index, key := range archive.ServerKeys {
 		storage, err := holdings.New(holdings.Config{DataDirectory: t.TempDir(), ArchiveID: archive.ID, Server: key.Public(), Policy: policy, Ledger: ledger})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		uploads := receiver.New(receiver.Config{ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: ledger, Storage: storage, SlowJobTimeout: 200 * time.Millisecond, Fetcher: &relay.Fetcher{
 			ArchiveID: archive.ID, Key: key, HTTPClient: &http.Client{Transport: &http.Transport{}}, GetLink: func() (string, int) { return "", 1 },
 			FindPeer: func(serverIndex uint32) (download.Mirror, bool) {
@@ -145,7 +139,7 @@ func (h *holder) startJob(t *testing.T, id string, upload testUpload, sources ..
 	}
 	header := protocol.UploadHeader{Offer: signing.Sign(archive.PublisherKey, archive.ID, offer)}
 	_, err := h.postUpload(protocol.UploadIDParameter+"="+id, bytes.NewReader(protocol.EncodeUploadHeader(header)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // waitForJob returns the first answer that is a result, or has minReceivedBytes.
@@ -153,7 +147,7 @@ func (h *holder) waitForJob(t *testing.T, id string, minReceivedBytes int64) pro
 	t.Helper()
 	for range 120 {
 		result, err := h.postUpload(protocol.JobParameter+"="+id, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if result.ReceivedBytes == nil || *result.ReceivedBytes >= minReceivedBytes {
 			return result
 		}
@@ -169,5 +163,5 @@ func (h *holder) requireReceipt(t *testing.T, id string, upload testUpload) {
 		t.Fatalf("result=%+v of holder %d, expected a receipt", result, h.index)
 	}
 	_, err := signing.Assemble(offer.Server, offer.DescribeReceipt(), *result.Receipt).Verify(archive.ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

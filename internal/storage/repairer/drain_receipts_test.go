@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // requireUploadStatus runs one poll, and then uploads data.
@@ -41,9 +42,7 @@ func TestServersOfADrainingOperatorSignTheReceiptsThatSavesNeed(t *testing.T) {
 		return audit.NewSnapshot(time.Now(), members, archive.Genesis.Policy.ShardBits, statuses)
 	}
 	setDraining := func(index int, isDraining bool) {
-		if err := servers[index].holdings.SetDraining(isDraining); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, servers[index].holdings.SetDraining(isDraining))
 	}
 	for _, index := range members.ActiveServers(0) {
 		servers[index] = openFixture(t, archive, index, 0)

@@ -22,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/receiver"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -85,9 +86,7 @@ func openFixture(t *testing.T, archive membershiptest.Archive, serverIndex int, 
 	storage, err := holdings.New(holdings.Config{
 		DataDirectory: f.dataDirectory, ArchiveID: archive.ID, Server: key.Public(), Policy: policy, Ledger: f.ledger, QuotaBytes: quotaBytes,
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	f.holdings = storage
 	f.receiver = receiver.New(receiver.Config{ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: f.ledger, Storage: storage})
 	f.Service, err = New(Config{
@@ -95,9 +94,7 @@ func openFixture(t *testing.T, archive membershiptest.Archive, serverIndex int, 
 		Network: failingNetwork{}, IsUploading: f.receiver.Offers.IsUploading,
 		Locator: &catalog.Locator{Self: key.Public(), ShardBits: testShardBits, Snapshot: f.takeSnapshot},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return f
 }
 
@@ -175,9 +172,7 @@ func (f *fixture) describe(count int, extra ...[]byte) (objects []content.Object
 	}
 	for _, data := range extra {
 		object, err := content.Describe(bytes.NewReader(data))
-		if err != nil {
-			f.t.Fatal(err)
-		}
+		require.NoError(f.t, err)
 		objects = append(objects, object)
 		f.edit(func() { f.contents[object.ID] = data })
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestFetchWindowFollowsCPUPressure(t *testing.T) {
@@ -18,9 +20,7 @@ func TestFetchWindowFollowsCPUPressure(t *testing.T) {
 				time.Sleep(pressureInterval)
 				waitTime += time.Duration(phase.pressure * float64(pressureInterval))
 				release, err := p.acquireSlot(t.Context(), 0)
-				if err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, err)
 				release()
 			}
 			if p.window != phase.expected {
@@ -35,9 +35,7 @@ func TestStalledFetchesFreeTheirSlots(t *testing.T) {
 		p, startTime := newPacer(func() time.Duration { return 0 }), time.Now()
 		for range maxFetchWindow + 1 {
 			release, err := p.acquireSlot(t.Context(), 0)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			defer release()
 		}
 		if actual := time.Since(startTime); actual != slotTimeout {

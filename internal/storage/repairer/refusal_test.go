@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // unreadableLedger fails every scan.
@@ -22,9 +23,7 @@ func (unreadableLedger) ScanShard(uint32, func(ledger.ObjectRecord) bool) error 
 func TestRefusalsAreAttestedBeforeTheFirstScanSucceeds(t *testing.T) {
 	archive := membershiptest.New(1, 1)
 	blocked, err := blocklist.Parse([]string{"data/"})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for name, test := range map[string]struct {
@@ -52,9 +51,7 @@ func TestBlockEntriesThatNameNoFileAreListed(t *testing.T) {
 	matched := []string{"data", "data/site notes.txt", "/files/data/site%20notes.txt", "blake3:" + content.DescribeBytes([]byte{1}).ID.String()}
 	expected := []string{"dat", "data/site%20notes.txt", "Data/", "blake3:" + content.ID{1}.String()}
 	blocked, err := blocklist.Parse(slices.Concat(matched, expected))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	s := &Service{config: Config{Ledger: source}}
 	s.SetBlocked(blocked)
 	if actual := s.ListUnmatchedBlocks(); !slices.Equal(actual, expected) {

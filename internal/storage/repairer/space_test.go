@@ -16,19 +16,16 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 func (f *fixture) deleteObjects(objects ...content.Object) {
 	f.t.Helper()
 	for _, object := range objects {
-		if err := os.Remove(filepath.Join(f.dataDirectory, "objects", object.ID.String()[:2], object.ID.String())); err != nil {
-			f.t.Fatal(err)
-		}
+		require.NoError(f.t, os.Remove(filepath.Join(f.dataDirectory, "objects", object.ID.String()[:2], object.ID.String())))
 	}
-	if err := f.holdings.Scrub(f.t.Context()); err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, f.holdings.Scrub(f.t.Context()))
 }
 
 func TestFullServerFetchesOnlyTheFilesThatItHasLost(t *testing.T) {
@@ -159,9 +156,7 @@ func TestDrainingServerFetchesOnlyTheFilesThatItHasLost(t *testing.T) {
 	f := newFixture(t, 7)
 	lost := f.publishInShard(0, 100)
 	f.waitUntilStored(lost)
-	if err := f.holdings.SetDraining(true); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, f.holdings.SetDraining(true))
 	added := f.publishInShard(0, 200)
 	f.deleteObjects(lost[0])
 	f.waitUntil("the lost file is stored", func() bool { return f.countStored(lost) == 1 })
@@ -181,9 +176,7 @@ func TestDrainingServerFetchesEveryQuarantinedFile(t *testing.T) {
 	})
 	err := errors.Join(f.holdings.SetDraining(true), f.zeroObjects(objects))
 	f.waitUntil("no shard is assigned", func() bool { return len(f.holdings.SurplusShards()) > 0 })
-	if err := errors.Join(err, f.holdings.Scrub(t.Context())); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(err, f.holdings.Scrub(t.Context())))
 	f.edit(func() { f.beforeRead = nil })
 	f.waitUntil("the files are stored", func() bool { return f.countStored(objects) == len(objects) })
 }
@@ -216,9 +209,7 @@ func TestFullServerFetchesEveryQuarantinedFile(t *testing.T) {
 	f.edit(func() {
 		f.beforeRead = func(context.Context, download.Request) error { return download.ErrUnavailable }
 	})
-	if err := errors.Join(f.zeroObjects(objects), f.holdings.Scrub(t.Context())); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(f.zeroObjects(objects), f.holdings.Scrub(t.Context())))
 	f.edit(func() { f.beforeRead = nil })
 	f.waitUntil("the files are stored again", func() bool { return f.countStored(objects) == fileCount })
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // surplusHoldings stores shards 1 and 2.
@@ -89,9 +90,7 @@ func TestDamagedCopyIsSentOnlyWhileItIsLiveAndNotBlocked(t *testing.T) {
 	}
 	isSent := func(blockedEntries ...string) bool {
 		blocked, err := blocklist.Parse(blockedEntries)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		f.SetBlocked(blocked)
 		actual, _ := f.HandleReadDamaged(t.Context(), f.config.Server, object.ID[:])
 		return bytes.Equal(actual, expected)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func FuzzMarkerIsRewrittenOrLeftUnchanged(f *testing.F) {
@@ -23,9 +24,7 @@ func FuzzMarkerIsRewrittenOrLeftUnchanged(f *testing.F) {
 	f.Add([]byte("damaged"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		path := filepath.Join(t.TempDir(), markerName)
-		if err := os.WriteFile(path, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, data, 0o600))
 		expected := data
 		if _, err := claimMarker(path, archiveID); err == nil {
 			if bytes.Equal(data, otherMarker) {

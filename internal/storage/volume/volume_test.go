@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func requireOpenError(t *testing.T, directory string, archiveID signing.Hash, expected string) {
@@ -22,28 +23,18 @@ func TestVolumeBelongsToOneProcessAndOneArchive(t *testing.T) {
 	directory := t.TempDir()
 	requireOpenError(t, filepath.Join(directory, "unmounted"), signing.Hash{1}, ErrMissing.Error())
 	volume, err := Open(directory, signing.Hash{1})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	requireOpenError(t, directory, signing.Hash{1}, "another mirrormesh process")
-	if err := errors.Join(volume.Check(), volume.Close()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(volume.Check(), volume.Close()))
 	requireOpenError(t, directory, signing.Hash{2}, "expected format=")
 }
 
 func TestDamagedMarkerIsRewrittenAndReplacementIsNoticed(t *testing.T) {
 	directory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, markerName), []byte(`{"format":"mirrormesh-dbta/1"}`), 0o644); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, markerName), []byte(`{"format":"mirrormesh-dbta/1"}`), 0o644))
 	volume, err := Open(directory, signing.Hash{1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o755), os.WriteFile(filepath.Join(directory, lockName), nil, 0o644)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o755), os.WriteFile(filepath.Join(directory, lockName), nil, 0o644)))
 	if err := errors.Join(volume.Check(), volume.Close()); !errors.Is(err, ErrMissing) {
 		t.Errorf("Check = %v, expected ErrMissing", err)
 	}
@@ -52,9 +43,7 @@ func TestDamagedMarkerIsRewrittenAndReplacementIsNoticed(t *testing.T) {
 func TestDirectoryWithOtherFilesIsRefusedAndUnchanged(t *testing.T) {
 	for _, name := range []string{"temporary", "ledger", "Ledger", "ledger.discarded", "pins", "gossip", "cache"} {
 		directory := t.TempDir()
-		if err := os.MkdirAll(filepath.Join(directory, name, "2026"), 0o755); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, name, "2026"), 0o755))
 		requireOpenError(t, directory, signing.Hash{1}, name)
 		if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 {
 			t.Errorf("entries=%v err=%v, expected only %s", entries, err, name)
@@ -65,18 +54,14 @@ func TestDirectoryWithOtherFilesIsRefusedAndUnchanged(t *testing.T) {
 func TestRestoredObjectsAndALostMarkerAreAccepted(t *testing.T) {
 	directory := t.TempDir()
 	for _, name := range []string{"lost+found", ".snapshot", "objects"} {
-		if err := os.Mkdir(filepath.Join(directory, name), 0o755); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.Mkdir(filepath.Join(directory, name), 0o755))
 	}
 	for range 2 {
 		volume, err := Open(directory, signing.Hash{1})
 		if err == nil {
 			err = errors.Join(volume.Close(), os.Remove(filepath.Join(directory, markerName)), os.MkdirAll(filepath.Join(directory, "ledger"), 0o755))
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 	}
 }
 
@@ -103,19 +88,13 @@ func TestOwnDirectoryIsAcceptedAfterItsFilesWereDeleted(t *testing.T) {
 func TestReplacedDirectoryIsAcceptedOnlyWithFilesWrittenSinceTheLastCheck(t *testing.T) {
 	for age, isAccepted := range map[time.Duration]bool{0: true, time.Hour: false} {
 		directory := filepath.Join(t.TempDir(), "data")
-		if err := os.Mkdir(directory, 0o755); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.Mkdir(directory, 0o755))
 		volume, err := Open(directory, signing.Hash{1})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		path := filepath.Join(directory, "bandwidth.json")
 		err = errors.Join(os.Rename(directory, directory+".old"), os.Mkdir(directory, 0o755), os.WriteFile(path, nil, 0o644),
 			os.Chtimes(path, time.Time{}, time.Now().Add(-age)), volume.Close())
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if err := CheckOwnership(directory); (err == nil) != isAccepted {
 			t.Errorf("age=%v: CheckOwnership = %v, expected isAccepted=%t", age, err, isAccepted)
 		}
@@ -125,14 +104,10 @@ func TestReplacedDirectoryIsAcceptedOnlyWithFilesWrittenSinceTheLastCheck(t *tes
 func TestMarkerOfAnEarlierFormatIsUpgraded(t *testing.T) {
 	for _, earlierFormat := range earlierFormats {
 		directory := t.TempDir()
-		if err := newMarker(earlierFormat, signing.Hash{1}).save(filepath.Join(directory, markerName)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, newMarker(earlierFormat, signing.Hash{1}).save(filepath.Join(directory, markerName)))
 		requireOpenError(t, directory, signing.Hash{2}, "expected format=")
 		volume, err := Open(directory, signing.Hash{1})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		data, err := os.ReadFile(filepath.Join(directory, markerName))
 		if err := errors.Join(err, volume.Close()); err != nil || !strings.Contains(string(data), format) {
 			t.Errorf("marker=%s error=%v, expected %s", data, err, format)

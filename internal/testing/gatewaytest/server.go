@@ -24,6 +24,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -53,9 +54,7 @@ func (s *Server) ReportDamage(id content.ID) { s.DamagedID.Store(id, true) }
 func StartServer(t testing.TB, catalog lookup.Catalog, configure ...func(*gateway.Config)) *Server {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return StartServerOn(t, listener, catalog, configure...)
 }
 
@@ -76,9 +75,7 @@ func StartServerOn(t testing.TB, listener net.Listener, catalog lookup.Catalog, 
 	var err error
 	server.Config = config
 	server.Gateway, err = gateway.New(config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error)
 	go func() { stopped <- server.Gateway.Serve(ctx, listener) }()
@@ -177,18 +174,14 @@ func Publish(catalog *Catalog, path string, data []byte, holders ...*Server) con
 // OpenStore opens an object store.
 func OpenStore(t testing.TB, directory string) *objectstore.Store {
 	store, err := objectstore.Open(directory, objectstore.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return store
 }
 
 // StoreData commits data to store.
 func StoreData(t testing.TB, store *objectstore.Store, data []byte) {
 	batch := store.NewBatch()
-	if err := errors.Join(batch.Add(content.DescribeBytes(data), bytes.NewReader(data)), batch.Commit(nil)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(batch.Add(content.DescribeBytes(data), bytes.NewReader(data)), batch.Commit(nil)))
 }
 
 // WaitUntil fails the test unless isDone holds within a minute.

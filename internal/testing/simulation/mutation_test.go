@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // mutation removes one rule from the product by replacing text in one file of package internal.
@@ -84,9 +86,7 @@ func writeOverlay(t *testing.T, m mutation) (overlayPath string) {
 		mutatedPath: []byte(strings.Replace(source, m.original, m.replacement, 1)),
 		overlayPath: must(json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})),
 	} {
-		if err := os.WriteFile(path, data, 0o644); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, data, 0o644))
 	}
 	return overlayPath
 }

@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func getEnvironmentNumber(t *testing.T, name string, fallback uint64) uint64 {
@@ -39,9 +40,7 @@ func runSchedules(t *testing.T, defaultCount uint64, run func(*Simulator, uint64
 	if os.Getenv("SEED") != "" {
 		simulator := NewSimulator(new(Memo))
 		simulator.Trace = t.Output()
-		if err := run(simulator, getEnvironmentNumber(t, "SEED", 0)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, run(simulator, getEnvironmentNumber(t, "SEED", 0)))
 		return
 	}
 	firstSeed, scheduleCount := getEnvironmentNumber(t, "FIRST_SEED", 0), getEnvironmentNumber(t, "SCHEDULES", defaultCount)
@@ -151,9 +150,7 @@ func TestSeedDeterminesTheTraceWhateverIsMemoized(t *testing.T) {
 		var traces [2]bytes.Buffer
 		for index, simulator := range []*Simulator{NewSimulator(new(Memo)), warm} {
 			simulator.Trace = &traces[index]
-			if err := run(simulator, seed); err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, run(simulator, seed))
 		}
 		if traces[0].Len() == 0 || !bytes.Equal(traces[0].Bytes(), traces[1].Bytes()) {
 			t.Errorf("seed=%d: the traces differ or are empty: %d and %d bytes", seed, traces[0].Len(), traces[1].Len())

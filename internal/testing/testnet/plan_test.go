@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/config"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // createNetwork plans a network whose server program is script.
@@ -24,13 +25,9 @@ func createNetwork(t *testing.T, options Options, script string) *Network {
 	syscall.ForkLock.RLock() // A concurrent fork would hold the file open for writing, and fail its exec.
 	err := os.WriteFile(filepath.Join(options.BinaryDirectory, ProductBinaryName), []byte("#!/bin/sh\n"+script+"\n"), 0o700)
 	syscall.ForkLock.RUnlock()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	network, err := Create(options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if err := network.Down(); err != nil {
 			t.Error(err)
@@ -42,17 +39,13 @@ func createNetwork(t *testing.T, options Options, script string) *Network {
 func loadArchiveID(t *testing.T, network *Network) signing.Hash {
 	t.Helper()
 	archive, err := trustfile.Load(network.State().ArchiveFile)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return archive.ArchiveID
 }
 
 func TestSybilsGainOneVotePerOperatorAndPrefix(t *testing.T) {
 	genesis, servers, err := planArchive(Topology{OperatorCount: 150, ServerCount: 600, SybilServerCount: 700, SubnetOperatorCount: 20, Uneven: true})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	sybilVoters := State{Servers: servers}.Select(func(server Server) bool { return server.Sybil && server.Voter })
 	if len(servers) != 1320 || len(genesis.Members.VoterSet()) != 152 || len(sybilVoters) != 2 {
 		t.Errorf("servers=%d voters=%d sybilVoters=%d, expected 1320, 152 and 2", len(servers), len(genesis.Members.VoterSet()), len(sybilVoters))
@@ -98,9 +91,7 @@ func TestPartitionIsWrittenToBothSides(t *testing.T) {
 	countBlocked := func() (counts []int) {
 		for _, server := range network.State().Servers {
 			serverConfig, err := config.Load(server.ConfigFile)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			counts = append(counts, len(serverConfig.Peer.BlockedServers))
 		}
 		return counts
@@ -115,9 +106,7 @@ func TestPartitionIsWrittenToBothSides(t *testing.T) {
 
 func TestKillSkipsAReusedPID(t *testing.T) {
 	network := createNetwork(t, Options{Topology: Topology{OperatorCount: 2, ServerCount: 2}}, "exec sleep 600")
-	if err := network.Start("server-000"); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, network.Start("server-000"))
 	unrelated := network.State().Servers[0]
 	err := network.update([]string{"server-001"}, func(_ *State, servers []*Server) error {
 		servers[0].PID, servers[0].StartTime = unrelated.PID, "1"

@@ -3,14 +3,14 @@ package testnet
 import (
 	"maps"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestWideAreaPlanHasTheReferenceProportionsAndCertifiesThem(t *testing.T) {
 	for _, format := range []int{0, 1} {
 		genesis, servers, err := planArchive(Topology{Seed: 3, OperatorCount: 37, ServerCount: 150, WideArea: true, Uneven: true, Format: format})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		actual, operatorRegions := map[string]map[int]int{}, map[string]string{}
 		for index, server := range servers {
 			if actual[server.Region] == nil {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestReadsGoThroughAnAuthenticatingProxy(t *testing.T) {
@@ -67,9 +69,7 @@ func TestProbeFailsAMirrorThatAcceptsNoNewConnection(t *testing.T) {
 	downloader, mirror := newTestDownloader(t, Options{}), Mirror{URL: server.URL}
 	query := ObjectQuery{Object: object.Object}
 	query.Span.Length = object.Size
-	if err := downloader.Probe(t.Context(), mirror, query, false); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, downloader.Probe(t.Context(), mirror, query, false))
 	_ = server.Listener.Close()
 	downloader.pool.endpoints[server.URL].dialedAt.Store(new(time.Now().Add(-probeDialInterval)))
 	if downloader.Probe(t.Context(), mirror, query, false) == nil {

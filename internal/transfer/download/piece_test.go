@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
@@ -25,9 +26,7 @@ func TestFailedResponsesRetainOnlyTheirVerifiedBytes(t *testing.T) {
 	mirrors, _ := object.startMirrors(t, 2, sendOneGroup)
 	var output bytes.Buffer
 	r, finish, err := newTestDownloader(t, Options{HedgeDelay: time.Hour}).startRead(t.Context(), Request{Object: object.Object, Mirrors: mirrors}, &output)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer finish()
 	only := r.newPiece(0)
 	defer only.release()

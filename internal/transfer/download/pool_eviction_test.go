@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/descriptors"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestFullPoolKeepsTheConnectionsOfABusyMirror(t *testing.T) {
@@ -14,9 +15,7 @@ func TestFullPoolKeepsTheConnectionsOfABusyMirror(t *testing.T) {
 	defer pool.closeIdle(0)
 	addConnection := func(url string) {
 		target, err := pool.findEndpoint(url)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		socket, _ := net.Pipe()
 		openConnectionCount.Add(1)
 		pool.putIdle(&connection{socket: socket, stream: socket, endpoint: target})

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // The descriptor budget is fixed at its first use, so the test runs in a process of its own.
@@ -20,16 +22,12 @@ func TestIdleConnectionsFollowTheOpenFileLimit(t *testing.T) {
 		}
 		return
 	}
-	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}))
 	pool := newConnectionPool(Options{})
 	defer pool.closeIdle(0)
 	for index := range descriptorLimit {
 		target, err := pool.findEndpoint(fmt.Sprint("http://mirror-", index%64, ".invalid"))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		socket, _ := net.Pipe()
 		pool.putIdle(&connection{socket: socket, stream: socket, endpoint: target})
 	}

@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestProbeFailsAMirrorWhoseCertificateHasExpired(t *testing.T) {
@@ -17,9 +19,7 @@ func TestProbeFailsAMirrorWhoseCertificateHasExpired(t *testing.T) {
 	downloader, mirror := newTestDownloader(t, Options{TLS: config}), Mirror{URL: server.URL}
 	query := ObjectQuery{Object: object.Object}
 	query.Span.Length = object.Size
-	if err := downloader.Probe(t.Context(), mirror, query, false); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, downloader.Probe(t.Context(), mirror, query, false))
 	now = now.Add(probeDialInterval)
 	downloader.pool.endpoints[server.URL].dialedAt.Store(new(time.Now().Add(-probeDialInterval)))
 	if downloader.Probe(t.Context(), mirror, query, false) == nil {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // startMirrors returns count mirrors with one behavior, and a function that sums their requests.
@@ -138,9 +140,7 @@ func TestOldRefusalDoesNotFailAReadFromARestartedMirror(t *testing.T) {
 		_, _ = downloader.Read(t.Context(), request, io.Discard)
 	}
 	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	restarted := &http.Server{Handler: object.newHandler(t, holder, sendBody)}
 	go func() { _ = restarted.Serve(listener) }()
 	defer func() { _ = restarted.Close() }()

@@ -10,15 +10,15 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestPauseOfTheReaderIsNotAStallOfTheMirror(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket, mirror := net.Pipe()
 		c := &connection{stream: socket, stallTimeout: time.Second, readLimit: 100}
-		if err := c.restartStallTimeout(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, c.restartStallTimeout())
 		go func() { _, _ = mirror.Write([]byte("x")) }()
 		time.Sleep(time.Minute)
 		if count, err := c.Read(make([]byte, 1)); count != 1 || err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -27,9 +28,7 @@ func TestFullSiblingDoesNotDelayAnUpload(t *testing.T) {
 			time.Sleep(time.Second)
 			err = batch.Run(t.Context(), acceptReceipts)
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if elapsed := time.Since(startTime); elapsed >= substitutionDelay {
 			t.Errorf("the operator's other server has the file after elapsed=%v", elapsed)
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -211,9 +212,7 @@ func TestOnlyCheckedReceiptsCountAndBackupsAreMinimal(t *testing.T) {
 
 func TestReceiptsComeFromEnoughNetworkPrefixes(t *testing.T) {
 	members, err := signing.Decode[*membership.Membership](signing.Encode(archive.Genesis.Members))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for index := range 10 { // 3 prefixes remain. Ranks 0 to 2 have one each, and all later ranks share one.
 		members.Operators[index].Prefix = members.Operators[0].Prefix
 	}

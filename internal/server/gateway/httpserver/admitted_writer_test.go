@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestRateCapCoversAnswersToSavesAndChallenges(t *testing.T) {
@@ -45,9 +46,7 @@ func TestOnlySavesAndChallengesNeedNoAdmission(t *testing.T) {
 		protocol.UploadRoute: false, "/v1/changes": false, "/v1/challenge": false,
 	} {
 		response, err := (&http.Client{Transport: server.Transport}).Post(server.URL+route, "application/octet-stream", bytes.NewReader(nil))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		_ = response.Body.Close()
 		if needsAdmission.Load() != expected {
 			t.Errorf("POST %s: needsAdmission=%v, expected %v", route, needsAdmission.Load(), expected)

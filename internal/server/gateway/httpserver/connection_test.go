@@ -20,6 +20,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -43,9 +44,7 @@ func TestPipelinedRequestsKeepTheirOrderAcrossTheHandover(t *testing.T) {
 	} {
 		for _, writeSize := range []int{7, 1 << 20} {
 			connection, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			for input := get + get + get + unusual.request + "GET /files/f HTTP/1.0\r\n\r\n"; input != ""; {
 				count, _ := io.WriteString(connection, input[:min(writeSize, len(input))])
 				input = input[count:]
@@ -73,9 +72,7 @@ func TestPipelinedRequestsKeepTheirOrderAcrossTheHandover(t *testing.T) {
 func TestWhitespaceBeforeAColonIsRefused(t *testing.T) {
 	server := gatewaytest.StartServer(t, gatewaytest.NewCatalog())
 	connection, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer func() { _ = connection.Close() }()
 	const second = "GET /files/ HTTP/1.0\r\n\r\n"
 	fmt.Fprintf(connection, "GET /files/ HTTP/1.1\r\nHost: h\r\nContent-Length : %d\r\n\r\n%s", len(second), second)
@@ -137,9 +134,7 @@ func TestStalledClientsAreDisconnected(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				g, err := gateway.New(gateway.Config{Config: verified.Config{Catalog: gatewaytest.NewCatalog(), Downloader: download.New(download.Options{})}})
-				if err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, err)
 				listener, offer := httpserver.NewPipeListener()
 				closed, start := make(chan struct{}), time.Now()
 				ctx, cancel := context.WithCancel(t.Context())

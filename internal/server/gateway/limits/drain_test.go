@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const downloadDuration = 10 * time.Minute
@@ -27,9 +28,7 @@ func TestKnownIssueSystemdUnitCutsALongDownload(t *testing.T) {
 	if match := regexp.MustCompile(`(?m)^ExecStart=.* --stop-timeout (\S+)`).FindSubmatch(unit); match != nil {
 		stopTimeout, err = time.ParseDuration(string(match[1]))
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	waited := measureShutdownWait(t, stopTimeout)
 	knownissue.ExpectFailure(t, waited >= downloadDuration, "the shutdown waited %v for downloadDuration=%v", waited, downloadDuration)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
@@ -41,9 +42,7 @@ func TestStalledReadersOfBufferedResponsesYieldToOthers(t *testing.T) {
 				_ = errors.Join(client.SetDeadline(time.Now().Add(5*time.Minute)), client.Conn.(*net.TCPConn).SetReadBuffer(128<<10))
 				fmt.Fprintf(client, "GET %s HTTP/1.1\r\nHost: h\r\n\r\n", target)
 				response, err := http.ReadResponse(client.Reader, nil) //nolint:bodyclose // Closing would read the body.
-				if err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, err)
 				isShortPage := target == "/files?list-type=2" && response.ContentLength < 1<<20 // It may have a small charge.
 				if isShortPage || (target == "/files/" && !server.Gateway.Connections.Responses().HasCharge(client.LocalAddr())) {
 					if response.StatusCode != http.StatusOK || gatewaytest.IsClosedEarly(t, response.Body) {

@@ -24,6 +24,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // startSpillingServer returns a server without response memory, whose Fallback writes parts.
@@ -152,9 +153,7 @@ func TestCacheYieldsItsSpaceToASpilledResponse(t *testing.T) {
 			_, err := output.Write(make([]byte, piece.Length+int64(content.ProofSize(object.Size, piece))))
 			return err
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		gatewaytest.WaitUntil(t, "the piece is cached", func() bool { return pieces.Contains(object, offset) })
 		reader.Close()
 	}

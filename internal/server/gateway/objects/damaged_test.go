@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestFileWithADifferentDamagedGroupOnEachHolderStaysReadable(t *testing.T) {
@@ -39,9 +40,7 @@ func TestAdopterSendsOnlyIntactGroupsOfItsOwnCopy(t *testing.T) {
 	catalog, data := gatewaytest.NewCatalog(), gatewaytest.GenerateData(200_000)
 	server := gatewaytest.StartServer(t, catalog)
 	object := gatewaytest.Publish(catalog, "file", data, server)
-	if err := server.Adopt(t.Context(), []string{t.TempDir()}, objectstore.AdoptHooks{OnProgress: func(objectstore.AdoptCounts) {}}); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, server.Adopt(t.Context(), []string{t.TempDir()}, objectstore.AdoptHooks{OnProgress: func(objectstore.AdoptCounts) {}}))
 	restored := gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
 		config.Local = &gatewaytest.Server{Store: gatewaytest.OpenStore(t, server.Directory)}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -48,9 +49,7 @@ func startStalledServer(t *testing.T) (server *gatewaytest.Server, stalledTarget
 	catalog, disk, data := gatewaytest.NewCatalog(), &stalledDisk{FileSystem: backend.OS}, gatewaytest.GenerateData(100_000)
 	server = gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
 		store, err := objectstore.Open(t.TempDir(), objectstore.Options{FileSystem: disk})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		config.Local.(*gatewaytest.Server).Store = store
 	})
 	query := download.ObjectQuery{Object: gatewaytest.Publish(catalog, "f", data, server), Span: content.Span{Length: int64(len(data))}}
@@ -74,9 +73,7 @@ func startStalledServer(t *testing.T) (server *gatewaytest.Server, stalledTarget
 func TestOneStalledReadRefusesNoOtherFile(t *testing.T) {
 	server, _, target := startStalledServer(t)
 	response, err := http.Get(server.URL + target + "&wait=20")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	_ = response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		t.Errorf("status=%d, expected 200", response.StatusCode)

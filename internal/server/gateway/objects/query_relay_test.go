@@ -10,6 +10,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestLookupRelaysOnlyWhatAnObjectReadWouldSend(t *testing.T) {
@@ -29,9 +30,7 @@ func TestLookupRelaysOnlyWhatAnObjectReadWouldSend(t *testing.T) {
 	relay.ExpectBody(route+protocol.RoutingParameter, answer)
 
 	blocked, err := blocklist.Parse([]string{"f"})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	relay.Gateway.Reader.SetBlocked(blocked)
 	relay.ExpectBody(route+protocol.FormatRelayParameters(object.Size), answer)
 	relay.Gateway.Reader.SetBlocked(nil)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestLaterDateDoesNotValidateAReplacedFirstVersion(t *testing.T) {
@@ -78,9 +79,7 @@ func TestRcloneFindsOneLinkWhicheverPathAProxyHasNormalized(t *testing.T) {
 		base, names := &url.URL{Path: "/files/" + requested}, []string{}
 		for _, match := range regexp.MustCompile(`href="([^"]*)"`).FindAllSubmatch(page, -1) {
 			link, err := base.Parse(html.UnescapeString(string(match[1])))
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			if name, isBelow := strings.CutPrefix(link.Path, base.Path); isBelow {
 				names = append(names, name)
 			}

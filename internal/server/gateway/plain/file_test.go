@@ -18,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 var testSizes = []int{0, 1, 4096, 16385, 70_000, 1 << 20, 2<<20 + 12345}
@@ -105,9 +106,7 @@ func TestSeveralRangesArriveAsMultipart(t *testing.T) {
 	parts := multipart.NewReader(bytes.NewReader(response.Body), parameters["boundary"])
 	for _, expected := range []content.Span{{Offset: 70_000, Length: 10}, {Offset: 99_995, Length: 5}} {
 		part, err := parts.NextPart()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		actual, _ := io.ReadAll(part)
 		if !bytes.Equal(actual, data[expected.Offset:][:expected.Length]) || part.Header.Get("Content-Range") != plain.FormatContentRange(expected, 100_000) {
 			t.Errorf("part %q is not range %+v", part.Header, expected)
@@ -235,9 +234,7 @@ func TestOpenObjectIsDroppedWithItsFile(t *testing.T) {
 	for range 3 {
 		server.ExpectStatus(target, http.StatusOK)
 	}
-	if err := os.Remove(filepath.Join(server.Directory, "objects", name[:2], name)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Remove(filepath.Join(server.Directory, "objects", name[:2], name)))
 	server.ExpectStatus(target, http.StatusNotFound)
 }
 

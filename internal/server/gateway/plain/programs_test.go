@@ -22,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -56,9 +57,7 @@ func TestNewWgetOrCurlNeverContinuesAnEarlierVersion(t *testing.T) {
 		writeErr := os.WriteFile(path, []byte("fir"), 0o600)
 		output, err := runProgram(t, filepath.Dir(path), server.URL, command)
 		actual, readErr := os.ReadFile(path)
-		if err := errors.Join(writeErr, readErr); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, errors.Join(writeErr, readErr))
 		if isRefused := expected == ""; (err != nil) != isRefused || (isRefused && string(actual) != "fir") || (!isRefused && string(actual) != expected) {
 			t.Errorf("%s: file=%q error=%v output=%q, expected %q, or a refusal if that is empty", command, actual, err, output, expected)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestS3ListingMatchesANaiveImplementation(t *testing.T) {
@@ -80,9 +81,7 @@ func TestS3MarkerStaysInOneEpoch(t *testing.T) {
 			_, first := server.FetchKeys(url.Values{"max-keys": {"1"}, "delimiter": {"/"}, "encoding-type": {encoding}})
 			catalog.Commit("b", []byte("b"))
 			nextMarker, err := url.QueryUnescape(first.NextMarker)
-			if err != nil {
-				t.Fatal(err)
-			}
+			require.NoError(t, err)
 			// boto3 does not decode NextMarker if its caller has chosen the encoding.
 			for marker, expected := range map[string][]string{firstKey: {"b", "c"}, nextMarker: {"c"}, first.NextMarker: {"c"}} {
 				if actual, _ := server.FetchKeys(url.Values{"marker": {marker}, "delimiter": {"/"}}); !slices.Equal(actual, expected) {

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestPlainReadSurvivesAnyFaultOfTheCache(t *testing.T) {
@@ -29,9 +30,7 @@ func TestPlainReadSurvivesAnyFaultOfTheCache(t *testing.T) {
 	for _, path := range paths {
 		rotted, _ := os.ReadFile(path)
 		rotted[len(rotted)*2/3] ^= 1
-		if err := os.WriteFile(path, rotted, 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, rotted, 0o600))
 	}
 	server.ExpectBody("/files/f", data)
 	for _, unusable := range []cache.Config{{}, {Directory: filepath.Join(t.TempDir(), "absent", "cache"), CapacityBytes: 32 << 20}} {

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -43,9 +44,7 @@ func simulatePlainReads(t *testing.T, cacheBytes int64, readerCount int, size, b
 	synctest.Test(t, func(t *testing.T) {
 		holders := &distantHolders{roundTrip: 200 * time.Millisecond}
 		reader, err := verified.New(verified.Config{Catalog: struct{ lookup.Catalog }{gatewaytest.NewCatalog()}, Downloader: holders, Cache: cache.Config{Directory: t.TempDir(), CapacityBytes: cacheBytes}})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		defer reader.Cache().Close()
 		client := callbackWriter(func(length int) { time.Sleep(time.Duration(length) * time.Second / time.Duration(bytesPerSecond)) })
 		startedAt := time.Now()

@@ -18,6 +18,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -81,9 +82,7 @@ func TestIndependentProgramsReadZIP64(t *testing.T) {
 	const script = "import sys, zipfile; z = zipfile.ZipFile(sys.argv[1]); i = z.infolist(); print(len(i), i[0].file_size, len(z.read(i[-2])), i[0].date_time)"
 	for _, files := range []zeroFiles{{fileCount: 2, firstSize: 1<<32 - 1, size: 5}, {fileCount: 1<<16 - 2, firstSize: 1, size: 5}} {
 		output, err := os.Create(filepath.Join(t.TempDir(), "a.zip"))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		byteCount, err := files.writeArchive(t, semaphore.NewWeighted(0), sparseFile{output})
 		if offset, _ := output.Seek(0, io.SeekCurrent); errors.Join(err, output.Close()) != nil || offset != byteCount {
 			t.Fatalf("wrote %d bytes, expected %d: %v", offset, byteCount, err)

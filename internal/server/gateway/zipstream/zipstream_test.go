@@ -24,6 +24,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testprogram"
 )
 
@@ -37,9 +38,7 @@ func newRandomData(byteCount int) []byte {
 func runShell(t *testing.T, body []byte, script string) (directory string, _ error) {
 	testprogram.Require(t, "unzip", "python3", "sha256sum")
 	directory = t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, "a.zip"), body, 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "a.zip"), body, 0o600))
 	command := exec.CommandContext(t.Context(), "sh", "-ec", script)
 	command.Dir, command.Env = directory, append(os.Environ(), "LC_ALL=C.UTF-8")
 	if output, err := command.CombinedOutput(); err != nil {
@@ -71,9 +70,7 @@ func TestIndependentProgramsExtractAndCheckTheArchive(t *testing.T) {
 	holder.ExpectBody(target+"/", response.Body)
 	for _, extract := range []string{"unzip -q -^ a.zip", "python3 -m zipfile -e a.zip ."} {
 		directory, err := runShell(t, response.Body, extract+"; sha256sum --strict -c SHA256SUMS; test $(wc -l <SHA256SUMS) = 206; test ! -e survey/later")
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		for name, expected := range files {
 			if actual, err := os.ReadFile(filepath.Join(directory, "survey", name)); err != nil || !bytes.Equal(actual, expected) {
 				t.Errorf("%s: name=%q has %d bytes, expected %d: %v", extract, name, len(actual), len(expected), err)
@@ -126,9 +123,7 @@ func TestArchiveThatCannotBeCompleteIsRefused(t *testing.T) {
 		gatewaytest.Publish(catalog, path, newRandomData(100_000), server)
 	}
 	blocked, err := blocklist.Parse([]string{"blake3:" + gatewaytest.Publish(catalog, "blocked/b", []byte("b"), server).ID.String()})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	server.Gateway.Reader.SetBlocked(blocked)
 	gatewaytest.Publish(catalog, "unavailable/a", []byte("no holder"))
 	for target, expected := range map[string]int{
@@ -197,13 +192,9 @@ func TestChecksumListAvoidsTheNameOfTheDirectory(t *testing.T) {
 	gatewaytest.Publish(catalog, "SHA256SUMS/a", []byte("a"), server)
 	body := server.Fetch("GET", "/epochs/1/zip/SHA256SUMS").Body
 	reader, err := zip.NewReader(bytes.NewReader(body), int64(len(body)))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	list, err := reader.Open("SHA256SUMS.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if actual, err := io.ReadAll(list); err != nil || !strings.HasSuffix(string(actual), "  SHA256SUMS/a\n") {
 		t.Errorf("the checksum list is %q: %v", actual, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -27,14 +28,14 @@ func TestTimeToCatchDropper(t *testing.T) {
 			honest, droppedShare := omitServers(s.servers, cheats), 0.0
 			for _, cheat := range cheats {
 				paths, err := cheat.ListObjects()
-				requireSuccess(t, err)
+				require.NoError(t, err)
 				droppedShare += float64(len(paths)/100) / float64(len(paths)) / float64(len(cheats))
 			}
 			stopWatching := s.watchState(honest[:6], honest, testnet.StateVerified)
 			// One at a time, so that no restart is long enough to cause an audit of its own.
 			elapsed := make(chan map[string]time.Duration, len(cheats))
 			for _, cheat := range cheats {
-				requireSuccess(t, s.SetByzantine(kind, cheat.Name))
+				require.NoError(t, s.SetByzantine(kind, cheat.Name))
 				start := time.Now()
 				go func() {
 					elapsed <- s.measureState(honest[:1], []testnet.Server{cheat}, start, 15*time.Minute, expectedState)
@@ -98,14 +99,14 @@ func TestHealthyServersStayVerified(t *testing.T) {
 	} {
 		stopWatching := s.watchState(healthy, healthy, testnet.StateVerified)
 		start := time.Now()
-		requireSuccess(t, fault.inject(names...))
+		require.NoError(t, fault.inject(names...))
 		if fault.name == "partition" {
 			defer s.watchState(faulty, faulty, testnet.StateVerified)()
 		}
 		t.Logf("%s to unverified: %s", fault.name, formatElapsed(s.measureState(healthy, faulty, start, time.Minute, testnet.StateUnverified)))
 		time.Sleep(time.Until(start.Add(2 * time.Minute)))
 		start = time.Now()
-		requireSuccess(t, fault.repair(names...))
+		require.NoError(t, fault.repair(names...))
 		t.Logf("end of %s to verified: %s", fault.name, formatElapsed(s.measureState(s.servers, faulty, start, 2*time.Minute, testnet.StateVerified)))
 		time.Sleep(45 * time.Second)
 		stopWatching()
@@ -127,7 +128,7 @@ func TestEachAuditCheatLosesItsCredit(t *testing.T) {
 	honest, start := omitServers(s.servers, cheats), time.Now()
 	stopWatching := s.watchState(honest[:6], honest, testnet.StateVerified)
 	for index, kind := range slices.Concat(kinds, accusers) {
-		requireSuccess(t, s.SetByzantine(kind, cheats[index].Name))
+		require.NoError(t, s.SetByzantine(kind, cheats[index].Name))
 	}
 	elapsed := s.measureState(honest, cheats[:len(kinds)], start, 20*time.Minute, testnet.StateUnverified, testnet.StateExcluded)
 	stopWatchingCheats := s.watchState(honest[:6], cheats[:len(kinds)], testnet.StateUnverified, testnet.StateExcluded)
@@ -162,13 +163,13 @@ func TestEachAccidentEndsVerified(t *testing.T) {
 	healthy := omitServers(s.servers, victims)
 	stopWatching := s.watchState(healthy[:6], healthy, testnet.StateVerified)
 	for index, accident := range accidents {
-		requireSuccess(t, accident.inject(victims[index].Name))
+		require.NoError(t, accident.inject(victims[index].Name))
 	}
 	time.Sleep(3 * time.Minute)
 	before, start := s.fetchViews(healthy[:1])[0], time.Now()
 	for index, accident := range accidents {
 		if accident.repair != nil {
-			requireSuccess(t, accident.repair(victims[index].Name))
+			require.NoError(t, accident.repair(victims[index].Name))
 		}
 	}
 	elapsed := s.measureState(healthy, victims, start, 5*time.Minute, testnet.StateVerified)

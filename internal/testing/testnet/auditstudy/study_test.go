@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -32,20 +33,13 @@ type study struct {
 	startedAt time.Time
 }
 
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startStudy(t *testing.T, operatorCount, serverCount, fileCount int, sizes dataset.SizeDistribution) *study {
 	directory := t.TempDir()
 	if *keptDirectory != "" {
 		directory = filepath.Join(*keptDirectory, t.Name())
 	}
 	binaries, err := filepath.Abs(*binaryDirectory)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	s := &study{t: t, startedAt: time.Now()}
@@ -53,16 +47,16 @@ func startStudy(t *testing.T, operatorCount, serverCount, fileCount int, sizes d
 		Topology:  testnet.Topology{Seed: uint64(time.Now().UnixNano()), OperatorCount: operatorCount, ServerCount: serverCount},
 		Directory: filepath.Join(directory, "mesh"), BinaryDirectory: binaries, Attached: true,
 	})
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, s.Down()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, s.Down()) })
 	s.servers = s.State().Servers
-	requireSuccess(t, testnet.WaitForState(ctx, s.servers, s.servers, testnet.StateVerified))
+	require.NoError(t, testnet.WaitForState(ctx, s.servers, s.servers, testnet.StateVerified))
 	t.Logf("all %d servers are verified on every server %v after the first start", serverCount, time.Since(s.startedAt).Round(time.Second))
 	files, source := dataset.Plan(1, "study", fileCount, sizes), filepath.Join(directory, "source")
-	requireSuccess(t, dataset.Write(source, files))
+	require.NoError(t, dataset.Write(source, files))
 	_, err = s.Publish(ctx, filepath.Join(source, "study"), "study")
-	requireSuccess(t, err)
-	requireSuccess(t, testnet.WaitForHolders(ctx, s.servers[:1], []signing.Hash{files[0].ID, files[len(files)-1].ID}, min(7, operatorCount)))
+	require.NoError(t, err)
+	require.NoError(t, testnet.WaitForHolders(ctx, s.servers[:1], []signing.Hash{files[0].ID, files[len(files)-1].ID}, min(7, operatorCount)))
 	// The first audits of new files have further samples, which would flatter the detection time.
 	time.Sleep(45 * time.Second)
 	return s
@@ -71,13 +65,13 @@ func startStudy(t *testing.T, operatorCount, serverCount, fileCount int, sizes d
 // findLogTimes returns the time of each line in the server's log that has all of parts.
 func (s *study) findLogTimes(server testnet.Server, parts ...string) []time.Time {
 	data, err := os.ReadFile(server.LogFile)
-	requireSuccess(s.t, err)
+	require.NoError(s.t, err)
 	var times []time.Time
 	for line := range strings.Lines(string(data)) {
 		if !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(line, part) }) {
 			field, _, _ := strings.Cut(strings.TrimPrefix(line, "time="), " ")
 			at, err := time.Parse(time.RFC3339, field)
-			requireSuccess(s.t, err)
+			require.NoError(s.t, err)
 			times = append(times, at)
 		}
 	}

@@ -10,13 +10,13 @@ import (
 	"testing"
 
 	"lukechampine.com/blake3"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestARangeEqualsThatPartOfTheWrittenFile(t *testing.T) {
 	directory, files := t.TempDir(), Plan(1, "data", 2, FixedSize(100_000))
-	if err := Write(directory, files); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, Write(directory, files))
 	data, err := os.ReadFile(filepath.Join(directory, files[0].Path))
 	if err != nil || files[0].ID != blake3.Sum256(data) || files[0].ID == files[1].ID {
 		t.Fatalf("ReadFile = %v with IDs %s and %s, expected distinct hashes of the contents", err, files[0].ID, files[1].ID)
@@ -40,9 +40,7 @@ func TestMixedSizesHaveTheStatedMedianAndLimit(t *testing.T) {
 func TestCompareTreesFindsEveryDifference(t *testing.T) {
 	writeTree := func(seed uint64, fileCount int) string {
 		directory := t.TempDir()
-		if err := Write(directory, Plan(seed, "data", fileCount, FixedSize(10))); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, Write(directory, Plan(seed, "data", fileCount, FixedSize(10))))
 		return directory
 	}
 	expected := writeTree(1, 2)

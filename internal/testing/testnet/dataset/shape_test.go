@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestSpecificationGivesItsFileCountAndBytes(t *testing.T) {
@@ -32,21 +34,15 @@ func TestCompareFindsEveryDifference(t *testing.T) {
 	if Compare(directory, files) == nil {
 		t.Error("a missing file passed")
 	}
-	if err := Write(directory, files); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, Write(directory, files))
 	path := filepath.Join(directory, files[0].Path)
 	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	last := len(data) - 1
 	for name, contents := range map[string][]byte{
 		"equal": data, "shorter": data[:last], "longer": slices.Concat(data, []byte{0}), "changed": slices.Concat(data[:last], []byte{^data[last]}),
 	} {
-		if err := os.WriteFile(path, contents, 0o644); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, contents, 0o644))
 		if err := Compare(directory, files); (err == nil) != (name == "equal") {
 			t.Errorf("contents=%s: err=%v", name, err)
 		}

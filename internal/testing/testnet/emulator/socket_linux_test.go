@@ -6,18 +6,16 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestSocketIsFoundInItsProcessUntilItIsClosed(t *testing.T) {
 	listener, err := net.Listen("tcp4", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
 	connection, err := net.Dial("tcp4", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	source, destination := connection.LocalAddr().(*net.TCPAddr).AddrPort(), listener.Addr().(*net.TCPAddr).AddrPort()
 	for _, expected := range []bool{true, false} {
 		inode, err := findSocketInode(source, destination)
@@ -31,9 +29,7 @@ func TestSocketIsFoundInItsProcessUntilItIsClosed(t *testing.T) {
 
 func TestInitialWindowFollowsTheReceiver(t *testing.T) {
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
 	var windows []int
 	for _, bufferBytes := range []int{16 << 10, 200 << 10} {
@@ -43,13 +39,9 @@ func TestInitialWindowFollowsTheReceiver(t *testing.T) {
 			})
 		}}
 		receiver, err := dialer.Dial("tcp4", listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		sender, err := listener.AcceptTCP()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		windows = append(windows, newWindow(sender).sizeBytes)
 		_, _ = sender.Close(), receiver.Close()
 	}

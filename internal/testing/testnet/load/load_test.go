@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const cleanTrace = "offset_us\tpath\tbyte_range\n0\ta b/\"é\"#.txt\t\n1500\t trailing \t-4\n"
@@ -57,9 +59,7 @@ func FuzzParseTrace(f *testing.F) {
 			return
 		}
 		var encoded bytes.Buffer
-		if err := WriteTrace(&encoded, expected); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, WriteTrace(&encoded, expected))
 		if actual, err := ParseTrace(&encoded); err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("ParseTrace(WriteTrace) = %v, %v, expected %v", actual, err, expected)
 		}
@@ -93,9 +93,7 @@ func TestReplayStartsRequestsWhileEarlierOnesBlock(t *testing.T) {
 		t.Errorf("records[1] = %+v, expected 3 bytes after at least %v", actual, lastOffset)
 	}
 	var history bytes.Buffer
-	if err := WriteHistory(&history, records); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, WriteHistory(&history, records))
 	if actual, err := ReadHistory(&history); err != nil || !slices.Equal(actual, records) {
 		t.Errorf("ReadHistory(WriteHistory) = %+v, %v, expected %+v", actual, err, records)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 )
 
@@ -22,9 +23,7 @@ func TestMergedReportCountsFailuresAsLate(t *testing.T) {
 			report.addRead(load.Request{Offset: time.Duration(index) * 10 * time.Millisecond, Reference: "a"}, 100, record)
 		}
 		report.addRead(load.Request{}, 5e6, load.Record{LatencyMicroseconds: 1_400_000}) // Within 500 ms plus 1 s.
-		if err := sum.Merge(report); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, sum.Merge(report))
 	}
 	actual := sum.Summarize(0, 100)
 	for _, expected := range []string{"n=4002 p50=1.0 p99=10", "failed=50 late=50", "worst 10 s, from 10 s"} {

@@ -30,6 +30,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -55,27 +56,27 @@ type largeMesh struct {
 func newLargeMesh(b *testing.B) *largeMesh {
 	m := &largeMesh{Mesh: &Mesh{Files: Files{Seed: 1, FileCount: 1, EntryCount: *largeEntryCount}}, b: b, directory: cmp.Or(*largeDirectory, b.TempDir())}
 	runDirectory := filepath.Join(m.directory, fmt.Sprint("run-", os.Getpid()))
-	b.Cleanup(func() { requireNoError(b, testnet.RemoveDirectory(runDirectory)) })
+	b.Cleanup(func() { require.NoError(b, testnet.RemoveDirectory(runDirectory)) })
 	var err error
 	m.network, err = testnet.Create(testnet.Options{
 		Topology:  testnet.Topology{ArchiveName: "large-mesh", Seed: 1, OperatorCount: *largeServerCount / 4, ServerCount: *largeServerCount},
 		Directory: runDirectory, BinaryDirectory: *largeBinaries, Attached: true,
 	})
-	requireNoError(b, err)
-	b.Cleanup(func() { requireNoError(b, m.network.Down()) })
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, m.network.Down()) })
 	state := m.network.State()
 	archive, err := trustfile.Load(state.ArchiveFile)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	if _, err := os.Stat(filepath.Join(m.directory, ledgerDirectory)); err != nil {
 		objects, err := m.Files.describeObjects("")
-		requireNoError(b, err)
-		requireNoError(b, m.writeLedger(b.Context(), filepath.Join(m.directory, ledgerDirectory), archive, objects, time.Now()))
+		require.NoError(b, err)
+		require.NoError(b, m.writeLedger(b.Context(), filepath.Join(m.directory, ledgerDirectory), archive, objects, time.Now()))
 	}
 	keys := membershiptest.Archive{Genesis: archive.Genesis, ID: archive.ArchiveID, PublisherKey: state.Topology.DeriveKey("publisher")}
 	for _, server := range state.Servers {
 		keys.ServerKeys = append(keys.ServerKeys, state.Topology.DeriveKey(server.Name))
 	}
-	requireNoError(b, cloneLedger(m.directory, runDirectory))
+	require.NoError(b, cloneLedger(m.directory, runDirectory))
 	m.source = ledgertest.OpenDirectory(b, keys, filepath.Join(runDirectory, ledgerDirectory), ledger.Options{})
 	m.source.Advance()
 	// The subject has the usual number of targets.
@@ -139,7 +140,7 @@ func (m *largeMesh) measureSubject(name string, tasks ...func(context.Context)) 
 	readCounters := func() (testnet.Usage, []float64) {
 		usage, err := testnet.ReadUsage(subject.PID)
 		counters, metricsErr := testnet.SumMetrics(m.b.Context(), []testnet.Server{subject}, "mirrormesh_peer_sent_bytes_total", "mirrormesh_peer_received_bytes_total")
-		requireNoError(m.b, errors.Join(err, metricsErr))
+		require.NoError(m.b, errors.Join(err, metricsErr))
 		return usage, counters
 	}
 	fmt.Printf("%s starts: pid=%d admin=%s\n", name, subject.PID, subject.AdminURL)
@@ -157,13 +158,13 @@ func (m *largeMesh) measureSubject(name string, tasks ...func(context.Context)) 
 	fmt.Printf("%s: cpu=%.2f%% sent=%.1fkB/s received=%.1fkB/s resident=%dMiB %s\n", name, 100*(after.CPUTime-before.CPUTime).Seconds()/seconds,
 		(counters[0]-earlier[0])/1000/seconds, (counters[1]-earlier[1])/1000/seconds, after.ResidentBytes>>20, m.describePeakMemory())
 	metrics, err := testnet.Fetch(m.b.Context(), subject.AdminURL+"/metrics")
-	requireNoError(m.b, err)
+	require.NoError(m.b, err)
 	fmt.Printf("  %s\n", bytes.Join(regexp.MustCompile(`(?m)^mirrormesh_(\w*audits_total|servers|epoch)\b.*`).FindAll(metrics, -1), []byte("; ")))
 }
 
 func (m *largeMesh) describePeakMemory() string {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", m.getSubject().PID))
-	requireNoError(m.b, err)
+	require.NoError(m.b, err)
 	return fmt.Sprintf("peak=%skB", regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1])
 }
 
@@ -188,7 +189,7 @@ func BenchmarkServerInLargeMesh(b *testing.B) {
 		servers, realShards = append(servers, state.Servers[index]), slices.AppendSeq(realShards, shards[index].All())
 	}
 	files := make([][]dataset.File, len(state.Servers))
-	requireNoError(b, runOnAllCores(func(worker, workerCount int) (err error) {
+	require.NoError(b, runOnAllCores(func(worker, workerCount int) (err error) {
 		for position := worker; position < len(indexes) && err == nil; position += workerCount {
 			index := indexes[position]
 			files[index], err = m.populateServer(state.Servers[index], slices.Collect(shards[index].All()))
@@ -196,7 +197,7 @@ func BenchmarkServerInLargeMesh(b *testing.B) {
 		return err
 	}))
 	synthetic := startSyntheticServers(b, state, m.source, indexes)
-	requireNoError(b, m.network.Start(testnet.Names(servers)...))
+	require.NoError(b, m.network.Start(testnet.Names(servers)...))
 	synthetic.startSubscriber(m.getSubject())
 	fmt.Printf("processCount=%d subjectFileCount=%d log=%s\n", len(servers), len(files[m.subjectIndex]), m.getSubject().LogFile)
 	certifyEmptyEpochs := func(ctx context.Context) {
@@ -252,20 +253,20 @@ func (m *largeMesh) measureServerLists() {
 		{"status", http.MethodGet, protocol.StatusRoute, nil},
 	} {
 		before, err := testnet.ReadUsage(subject.PID)
-		requireNoError(m.b, err)
+		require.NoError(m.b, err)
 		var byteCount int64
 		var statusCode int
 		for range requestCount {
 			sent, err := http.NewRequestWithContext(m.b.Context(), request.method, subject.PublicURL+request.route, bytes.NewReader(request.body))
-			requireNoError(m.b, err)
+			require.NoError(m.b, err)
 			response, err := http.DefaultTransport.RoundTrip(sent)
-			requireNoError(m.b, err)
+			require.NoError(m.b, err)
 			statusCode = response.StatusCode
 			byteCount, err = io.Copy(io.Discard, response.Body)
-			requireNoError(m.b, errors.Join(err, response.Body.Close()))
+			require.NoError(m.b, errors.Join(err, response.Body.Close()))
 		}
 		after, err := testnet.ReadUsage(subject.PID)
-		requireNoError(m.b, err)
+		require.NoError(m.b, err)
 		fmt.Printf("%s: status=%d size=%dkB cpu=%v\n", request.name, statusCode, byteCount/1000, (after.CPUTime-before.CPUTime)/requestCount)
 	}
 }
@@ -281,15 +282,15 @@ func BenchmarkJoinLargeMesh(b *testing.B) {
 	defer cancel()
 	saves.Go(func() { m.certifyEpochs(ctx, time.Second, 2, nil) })
 	// The server does not share a disk with its source if -directory is on another one than TMPDIR.
-	requireNoError(b, errors.Join(os.Remove(m.getSubject().DataDirectory), os.Symlink(dataDirectory, m.getSubject().DataDirectory)))
+	require.NoError(b, errors.Join(os.Remove(m.getSubject().DataDirectory), os.Symlink(dataDirectory, m.getSubject().DataDirectory)))
 	startedAt := time.Now()
-	requireNoError(b, m.network.Start(m.getSubject().Name))
+	require.NoError(b, m.network.Start(m.getSubject().Name))
 	subject := m.getSubject()
 	fmt.Printf("join starts: pid=%d admin=%s log=%s\n", subject.PID, subject.AdminURL, subject.LogFile)
-	requireNoError(b, testnet.WaitUntilReady(b.Context(), []testnet.Server{subject}))
+	require.NoError(b, testnet.WaitUntilReady(b.Context(), []testnet.Server{subject}))
 	usage, err := testnet.ReadUsage(subject.PID)
 	received, metricsErr := testnet.SumMetrics(b.Context(), []testnet.Server{subject}, "mirrormesh_peer_received_bytes_total")
-	requireNoError(b, errors.Join(err, metricsErr))
+	require.NoError(b, errors.Join(err, metricsErr))
 	fmt.Printf("join: wall=%.1fs cpu=%.1fs received=%.0fMB read=%dMB written=%dMB %s\n%s", time.Since(startedAt).Seconds(), usage.CPUTime.Seconds(),
 		received[0]/1e6, usage.ReadBytes/1e6, usage.WrittenBytes/1e6, m.describePeakMemory(), subject.ReadLogTail())
 }

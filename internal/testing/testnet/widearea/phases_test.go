@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestReportNamesTheLastMachineOfAPhaseAndTheReaderOfTheSlowestReads(t *testing.T) {
@@ -23,9 +25,7 @@ func TestReportNamesTheLastMachineOfAPhaseAndTheReaderOfTheSlowestReads(t *testi
 			Phases: []phase{{Name: phaseReads, StealFraction: 0.6}},
 		})
 	report, err := NewReport(results)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, expected := range []string{"populate 10.0 18.0 20.0 50 0 0 0 50 s19/eu/server-50 50 0 0 25 25", "slow/us/reader 100.0% 1.0% 0 0 60 0 40", "without starved readers 99 0 0"} {
 		if !strings.Contains(strings.Join(strings.Fields(report.String()), " "), expected) {
 			t.Errorf("the report lacks %q:\n%s", expected, report)

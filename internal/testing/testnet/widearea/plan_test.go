@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -15,9 +16,7 @@ var quarterScale = testnet.Topology{Seed: 1, OperatorCount: 37, ServerCount: 150
 func planQuarterScale(t *testing.T) []testnet.Server {
 	t.Helper()
 	servers, err := testnet.PlanServers(quarterScale)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return servers
 }
 
@@ -30,15 +29,11 @@ func checkNear(t *testing.T, name string, actual, expected, tolerance float64) {
 
 func TestMachinesTogetherOfferTheReferenceLoad(t *testing.T) {
 	machines, err := Layout{}.PlanMachines(quarterScale)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	servers, scenario := planQuarterScale(t), DefaultScenario()
 	scenario.Duration, scenario.Event, scenario.EventStart = 40*time.Second, eventCrowd, 0
 	ranks, err := scenario.drawPopularity(Files{Seed: 1, FileCount: 30_000})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if !slices.ContainsFunc(ranks.files[:20], func(file dataset.File) bool { return file.Size >= 16<<20 }) {
 		t.Error("none of the 20 most read files has 16 MiB")
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 )
@@ -16,9 +17,7 @@ import (
 func TestEveryWrongAnswerIsDetected(t *testing.T) {
 	read := request{file: dataset.File{Path: "a", Size: 1 << 20}, firstByte: 1001, length: 200_000}
 	whole, err := io.ReadAll(read.file.NewReader(0, read.file.Size))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	right := whole[1001:201_001]
 	flipped := slices.Clone(right)
 	flipped[len(flipped)-1] ^= 1
@@ -65,9 +64,7 @@ func TestReportCountsAFastFailureAsInfiniteAndNoticesAMissingMachine(t *testing.
 		{[]Result{coordinator, wrong}, []string{"INVALID: 1 answers were wrong"}},
 	} {
 		report, err := NewReport(test.results)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		for _, expected := range test.expected {
 			if !strings.Contains(strings.Join(strings.Fields(report.String()), " "), expected) {
 				t.Errorf("the report lacks %q:\n%s", expected, report)

@@ -24,6 +24,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/gossip"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
@@ -66,13 +67,6 @@ type singlePeerNetwork struct {
 func (singlePeerNetwork) Handle(string, transport.Options, transport.Handler) {}
 func (n singlePeerNetwork) IsReachable(key signing.PublicKey) bool            { return key == n.peer }
 
-func requireNoError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
-
 // listAssignedShards returns the shards of each server, by index.
 func listAssignedShards(genesis membership.Genesis) (sets []attestation.ShardSet) {
 	table, shards := placement.New(genesis.Members, genesis.Policy.ShardBits), make([][]uint32, len(genesis.Members.Servers))
@@ -110,19 +104,19 @@ func startSyntheticServers(b *testing.B, state testnet.State, source *ledgertest
 			continue
 		}
 		listener, err := net.Listen("tcp", server.Listeners.Peer)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		self = index
 		s.network[index], err = transport.New(transport.Config{
 			Key: source.Archive.ServerKeys[index], Listener: listener, Members: func() *membership.Membership { return source.Current().Members },
 		})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		if slices.ContainsFunc(state.SelectBootstrapServers(), func(other testnet.Server) bool { return other.ID == server.ID }) {
 			s.serveIdentity(server)
 		}
 	}
 	s.gossip = s.newGossip(self, s.network)
 	_, err := catchup.New(catchup.Config{Self: state.Servers[self].ID, Ledger: source.Ledger, Network: s.network})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for _, link := range s.network {
 		s.tasks.Go(func() { _ = link.Run(s.ctx) }) // A failure shows in the real servers.
 	}
@@ -136,13 +130,13 @@ func (s *syntheticServers) newGossip(index int, network transport.Network) *goss
 		DataDirectory: s.b.TempDir(), ArchiveID: archive.ID, Key: archive.ServerKeys[index], Policy: archive.Genesis.Policy,
 		Network: network, SetAddress: func(signing.PublicKey, string) {}, Ledger: s.ledger.Ledger,
 	})
-	requireNoError(s.b, err)
+	require.NoError(s.b, err)
 	return service
 }
 
 func (s *syntheticServers) serveIdentity(server testnet.Server) {
 	listener, err := net.Listen("tcp", server.Listeners.Public)
-	requireNoError(s.b, err)
+	require.NoError(s.b, err)
 	context.AfterFunc(s.ctx, func() { _ = listener.Close() })
 	routes := http.NewServeMux()
 	routes.HandleFunc("/v1/identity", func(writer http.ResponseWriter, _ *http.Request) {
