@@ -62,5 +62,6 @@ A full server does not repair, so it lacks the copies of a job that ends this wa
 ## Open
 
 - A job whose objects are never certified still has no minimum rate. The expiry of its offer cannot end it, since a slow upload renews its receipts afterwards.
+  Since fixed: the minimum rate applies from that expiry on. A publisher that still runs treats the end as starvation, and repeats the job at its offset.
 - Shards with a gap share their samples, and an audit stops after 64 draws of uncovered files. A server that gives its own 190 shards a gap, and claims all others with a gap
   and no file, gets about 0.75 samples in an audit instead of 10. A drop of 1% is then found in about 10 minutes instead of 45 s. That is calculated and not run. Retained ranges allowed it before the pages.

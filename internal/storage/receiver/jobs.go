@@ -38,9 +38,9 @@ type job struct {
 	err    error
 }
 
-// requireRepairRate returns a context that ends once all objects are live, while progress has been below the minimum rate of a repair
-// for Config.SlowJobTimeout. Its publisher may have returned, and repair waits for the job. The caller calls stop.
-func requireRepairRate(ctx context.Context, config *Config, objects []content.Object, progress *relay.Progress) (_ context.Context, stop func()) {
+// requireRepairRate returns a context that ends when progress has been below the minimum rate of a repair for Config.SlowJobTimeout,
+// once all objects of offer are live or it has expired. Its publisher may be gone, and repair waits for the job. The caller calls stop.
+func requireRepairRate(ctx context.Context, config *Config, offer protocol.UploadOffer, progress *relay.Progress) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	isIgnoredByRepair := func(object content.Object) bool {
 		record, found, _ := config.Ledger.LookupID(object.ID) // After an error the next interval asks again.
@@ -52,7 +52,8 @@ func requireRepairRate(ctx context.Context, config *Config, objects []content.Ob
 		for previousBytes := int64(0); wakeup.Sleep(ctx, interval) == nil; {
 			receivedBytes := progress.ReceivedBytes.Load()
 			isSlow := float64(receivedBytes-previousBytes) < repair.MinBytesPerSecond*interval.Seconds() && progress.DiskTaskCount.Load() == 0
-			if previousBytes = receivedBytes; isSlow && !slices.ContainsFunc(objects, isIgnoredByRepair) {
+			isExpired := config.Ledger.Current().Header.Epoch >= offer.LastValidEpoch // A publisher that still runs sends a new offer.
+			if previousBytes = receivedBytes; isSlow && (isExpired || !slices.ContainsFunc(offer.Objects, isIgnoredByRepair)) {
 				cancel()
 			}
 		}

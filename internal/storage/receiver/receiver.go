@@ -72,7 +72,7 @@ type Config struct {
 	// Inbound caps the rate of uploads.
 	Inbound *inbound.Limiter
 	Fetcher *relay.Fetcher
-	// SlowJobTimeout is the time for which a job with certified objects may be slow. Zero selects 15 s.
+	// SlowJobTimeout is the time for which a job with certified objects, or an expired offer, may be slow. Zero selects 15 s.
 	SlowJobTimeout time.Duration
 	Logger         *slog.Logger
 	Metrics        prometheus.Registerer
@@ -219,7 +219,7 @@ func (r *Receiver) startJob(id string, objectsHash signing.Hash, offer protocol.
 	}
 	return r.jobs.startJob(id, objectsHash, func(ctx context.Context, progress *relay.Progress) (protocol.UploadResult, error) {
 		return r.storeOffer(offer, false, func(upload *holdings.Upload) ([]uint32, error) {
-			ctx, stop := requireRepairRate(ctx, &r.config, offer.Objects, progress)
+			ctx, stop := requireRepairRate(ctx, &r.config, offer, progress)
 			defer stop()
 			return r.config.Fetcher.Fetch(ctx, upload, offer, progress)
 		})

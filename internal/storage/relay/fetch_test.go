@@ -13,7 +13,6 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -97,14 +96,15 @@ func startTrickledJob(t *testing.T) (*holder, testUpload) {
 	return holders[1], upload
 }
 
-func TestKnownIssueTrickledJobOutlastsItsExpiredOffer(t *testing.T) {
+func TestTrickledJobEndsAfterItsOfferHasExpired(t *testing.T) {
 	t.Parallel()
 	receiving, upload := startTrickledJob(t)
 	for epoch := range receiving.newOffer(upload).LastValidEpoch {
 		receiving.ledger.Publish(map[string][]byte{strconv.FormatUint(epoch, 10): nil})
 	}
-	result := receiving.waitForJob(t, "job", 150)
-	knownissue.ExpectFailure(t, result.ReceivedBytes == nil, "the job still runs after lastValidEpoch of its offer")
+	if result := receiving.waitForJob(t, "job", 150); !slices.Equal(result.Missing, []uint32{0}) {
+		t.Errorf("result=%+v after lastValidEpoch of the offer, expected an ended job that lacks its object", result)
+	}
 }
 
 // Until the certificate, only the publisher can tell such a source from a slow uplink.
