@@ -64,3 +64,21 @@ One host has no stolen time of that kind, so it cannot answer these:
 2. Does a new admission window help the starved ones? Old and new clients alternate on the same machines.
 
 A quarter of the network is the smallest with two fast servers in each region. The answers decide the equipment of the run at full size.
+
+## The load of a reader machine
+
+Commit b01715cf, 150 servers, 5,000 reads/s with faults, 40 s a run, and readers with 4 vCPUs. Each mesh's first run began with empty caches. No answer was wrong, and no read of the mesh failed.
+
+| Reader machines | Seed | Warm | One-shot | Plain | Readers' stolen time | The two worst readers' share of the slowest 1% |
+|---|---|---|---|---|---|---|
+| 80, at 70 MB/s each | 10101 | 32; 395 | 90; 523 | 145; 716 | 6% | 6% |
+| | 10102 | 36; 332 | 94; 465 | 159; 727 | 7% | |
+| The peer on those, 30 s; 2 reads failed | 10101 | 133; 1,178 | 293; 1,548 | 292; 1,733 | 6% | |
+| 40 of the same machines, at 140 MB/s | 10101 | 40; 993 | 106; 846 | 172; 1,642 | 11% | 69% |
+| | 10102 | 45; 2,673 | 106; 948 | 175; 1,797 | 13% | 96% |
+
+So the p99 follows the load of the reader machines. One of the 80 also lost 50% of its CPU time, and had only 3% of the slowest reads.
+The servers do the same work in both cases, and the number of clients is the same. The peer did not run with 40.
+
+With 40, the starved readers were still idle for 18 to 34% of the time, while their small reads waited 4.7 s in the admission window. That part is the client's fault.
+With 80, three quarters of the slowest 1% were files above 4 MiB. They spent 300 of 660 ms in the window, and 127 on pieces from another region.
