@@ -50,7 +50,7 @@ func TestUpdateTrustsTheHashCacheUntilTheFileChanges(t *testing.T) {
 			cache.Close()
 			time.Sleep(settleTime)
 			fingerprint := hashcache.ReadFingerprint(file)
-			if f.checkNoError(file.Close()); fingerprint.IsSettled && !fingerprint.IsConclusive {
+			if f.checkNoError(file.Close()); fingerprint.IsStable && !fingerprint.IsConclusive {
 				t.Skip("TMPDIR is in memory, where no entry is proof")
 			}
 			f.checkContains(f.run(exitSuccess, append(get, "--json")...), `"downloaded_byte_count": 0`)

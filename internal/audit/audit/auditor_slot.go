@@ -9,7 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
-// maxSeatCount bounds the current and former auditors that are remembered for one server.
+// maxSlotCount bounds the current and former auditors that are remembered for one server.
 const maxSlotCount = 32
 
 // auditorSlot is one current or former auditor of a server, with its latest verdict. The verdict stays

@@ -7,32 +7,32 @@ type Cause string
 
 // The causes.
 const (
-	CausePassing       Cause = "passing"
-	CauseSelfAudited   Cause = "self_audited"
-	CauseNeverAttested Cause = "never_attested"
-	CauseOffline       Cause = "offline"
-	CauseClockAhead    Cause = "clock_ahead"
-	CauseBehind        Cause = "behind"
-	CauseNoAuditors    Cause = "no_auditors"
-	CauseAwaitingAudit Cause = "awaiting_audit"
-	CauseOpenChallenge Cause = "open_challenge"
-	CausePublicRead    Cause = "public_read"
-	CauseLoss          Cause = "audit_loss"
-	CauseFalseProgress Cause = "false_progress"
-	CauseMisconduct    Cause = "misconduct"
-	CauseWithholding   Cause = "withholding"
-	CauseFalseVerdicts Cause = "false_verdicts"
-	CauseFalseReceipt  Cause = "false_receipt"
-	CauseOutsourcing   Cause = "outsourcing"
-	CauseDuplicate     Cause = "duplicate_key"
-	CauseVoteConflict  Cause = "vote_conflict"
-	CauseEvidence      Cause = "evidence"
-	CauseRemoved       Cause = "removed"
+	CausePassing           Cause = "passing"
+	CauseSelfAudited       Cause = "self_audited"
+	CauseNeverAttested     Cause = "never_attested"
+	CauseOffline           Cause = "offline"
+	CauseClockAhead        Cause = "clock_ahead"
+	CauseBehind            Cause = "behind"
+	CauseNoAuditors        Cause = "no_auditors"
+	CauseAwaitingAudit     Cause = "awaiting_audit"
+	CauseOpenChallenge     Cause = "open_challenge"
+	CausePublicRead        Cause = "public_read"
+	CauseLoss              Cause = "audit_loss"
+	CauseFalseProgress     Cause = "false_progress"
+	CauseProtocolViolation Cause = "misconduct"
+	CauseWithholding       Cause = "withholding"
+	CauseFalseVerdicts     Cause = "false_verdicts"
+	CauseFalseReceipt      Cause = "false_receipt"
+	CauseOutsourcing       Cause = "outsourcing"
+	CauseDuplicate         Cause = "duplicate_key"
+	CauseVoteConflict      Cause = "vote_conflict"
+	CauseEvidence          Cause = "evidence"
+	CauseRemoved           Cause = "removed"
 )
 
 // IsViolation reports whether c is a failure of a server that proves its claims.
 func (c Cause) IsViolation() bool {
-	return slices.Contains([]Cause{CauseMisconduct, CauseWithholding, CauseFalseVerdicts, CauseFalseReceipt, CauseFalseProgress, CauseOutsourcing}, c)
+	return slices.Contains([]Cause{CauseProtocolViolation, CauseWithholding, CauseFalseVerdicts, CauseFalseReceipt, CauseFalseProgress, CauseOutsourcing}, c)
 }
 
 const noRemedy = "No action is needed."
@@ -87,7 +87,7 @@ var explanations = map[Cause]struct {
 		Unverified, "It could not prove a file that it reported as repaired.",
 		"Check the disk and its free space. The server fetches the file by itself, and is then verified again.",
 	},
-	CauseMisconduct: {
+	CauseProtocolViolation: {
 		Unverified, "It sent its auditors invalid evidence, invalid challenges or a flood of requests.",
 		"Check that the server runs a released build, and replace its key if it may be stolen. It is verified again by itself after it stops.",
 	},

@@ -8,11 +8,11 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
 
-// reportMisconduct makes servers fail server 0 until the fixture's time plus lifetime.
-func (f *fixture) reportMisconduct(lifetime time.Duration, servers ...int) {
+// reportViolation makes servers fail server 0 until the fixture's time plus lifetime.
+func (f *fixture) reportViolation(lifetime time.Duration, servers ...int) {
 	for _, server := range servers {
 		f.attest(server, func(s *attestation.Statement) {
-			s.Verdicts = []attestation.Verdict{{Outcome: attestation.OutcomeMisconduct}}
+			s.Verdicts = []attestation.Verdict{{Outcome: attestation.OutcomeProtocolViolation}}
 			s.FlagExpiries = []attestation.FlagExpiry{{UnixSeconds: attestation.EncodeExpiry(f.now.Add(lifetime))}}
 		})
 	}
@@ -22,7 +22,7 @@ func (f *fixture) reportMisconduct(lifetime time.Duration, servers ...int) {
 func (f *fixture) checkMajorityFailure(expectedLifetime time.Duration) {
 	f.t.Helper()
 	f.Update(f.now)
-	failure, isFound := f.FindMajority(0, attestation.OutcomeMisconduct)
+	failure, isFound := f.FindMajority(0, attestation.OutcomeProtocolViolation)
 	if isFound != (expectedLifetime != 0) || (isFound && failure.FlagExpiry.Sub(f.now) != expectedLifetime) {
 		f.t.Fatalf("isFound=%v lifetime=%v, expected lifetime=%v", isFound, failure.FlagExpiry.Sub(f.now), expectedLifetime)
 	}
@@ -36,14 +36,14 @@ func TestMinorityNeitherCausesNorExtendsMajorityFailure(t *testing.T) {
 	}
 	for server := range f.statements {
 		if !slices.Contains(auditors[3:], server) {
-			f.reportMisconduct(time.Hour, server)
+			f.reportViolation(time.Hour, server)
 		}
 	}
 	f.report(attestation.OutcomeOpen, auditors[3:]...)
 	f.checkMajorityFailure(0)
-	f.reportMisconduct(time.Minute, auditors[3])
+	f.reportViolation(time.Minute, auditors[3])
 	f.checkMajorityFailure(time.Minute)
-	f.reportMisconduct(time.Minute, auditors[4:]...)
+	f.reportViolation(time.Minute, auditors[4:]...)
 	f.checkMajorityFailure(time.Minute)
 	f.advance(90 * time.Second)
 	f.checkMajorityFailure(0)
@@ -52,7 +52,7 @@ func TestMinorityNeitherCausesNorExtendsMajorityFailure(t *testing.T) {
 func TestFormerAuditorsGiveNoMajorityFailure(t *testing.T) {
 	f := newFixture(t, 24, 24)
 	auditors := f.listAuditors()
-	f.reportMisconduct(time.Hour, auditors[:4]...)
+	f.reportViolation(time.Hour, auditors[:4]...)
 	f.checkMajorityFailure(time.Hour)
 	f.now = f.now.Add(time.Minute) // The first auditor goes offline with a verdict that is still fresh.
 	for server := range f.statements {
@@ -67,10 +67,10 @@ func TestAuditorsOfMostlyOfflineMeshGiveNoMajorityFailure(t *testing.T) {
 	f := newFixture(t, 24, 24)
 	f.now = f.now.Add(time.Hour)
 	for server := range 16 {
-		f.reportMisconduct(time.Hour, server)
+		f.reportViolation(time.Hour, server)
 		f.checkMajorityFailure(0)
 	}
-	f.reportMisconduct(time.Hour, 16)
+	f.reportViolation(time.Hour, 16)
 	f.checkMajorityFailure(time.Hour)
 }
 

@@ -23,7 +23,7 @@ func (r *reach) update(hasMostOperators bool, now time.Time) (isRestored bool) {
 	return isRestored
 }
 
-// isSettled reports whether the node has seen most operators for long enough to have every server's verdicts.
-func (r reach) isSettled(now time.Time, passLifetime time.Duration) bool {
+// hasAllVerdicts reports whether the node has seen most operators for long enough to have every server's verdicts.
+func (r reach) hasAllVerdicts(now time.Time, passLifetime time.Duration) bool {
 	return !r.since.IsZero() && now.Sub(r.since) >= passLifetime
 }

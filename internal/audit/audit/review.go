@@ -9,17 +9,17 @@ import (
 )
 
 var causeByOutcome = map[attestation.Outcome]Cause{
-	0:                                CauseAwaitingAudit,
-	attestation.OutcomeOpen:          CauseOpenChallenge,
-	attestation.OutcomePublicRead:    CausePublicRead,
-	attestation.OutcomeLoss:          CauseLoss,
-	attestation.OutcomeDuplicate:     CauseDuplicate,
-	attestation.OutcomeFalseProgress: CauseFalseProgress,
-	attestation.OutcomeMisconduct:    CauseMisconduct,
-	attestation.OutcomeWithholding:   CauseWithholding,
-	attestation.OutcomeFalseVerdicts: CauseFalseVerdicts,
-	attestation.OutcomeFalseReceipt:  CauseFalseReceipt,
-	attestation.OutcomeOutsourcing:   CauseOutsourcing,
+	0:                                    CauseAwaitingAudit,
+	attestation.OutcomeOpen:              CauseOpenChallenge,
+	attestation.OutcomePublicRead:        CausePublicRead,
+	attestation.OutcomeLoss:              CauseLoss,
+	attestation.OutcomeDuplicate:         CauseDuplicate,
+	attestation.OutcomeFalseProgress:     CauseFalseProgress,
+	attestation.OutcomeProtocolViolation: CauseProtocolViolation,
+	attestation.OutcomeWithholding:       CauseWithholding,
+	attestation.OutcomeFalseVerdicts:     CauseFalseVerdicts,
+	attestation.OutcomeFalseReceipt:      CauseFalseReceipt,
+	attestation.OutcomeOutsourcing:       CauseOutsourcing,
 }
 
 // reviewServer replaces the status of one server and schedules its next review.
@@ -54,7 +54,7 @@ func (t *Tracker) reviewServer(index int, buffer []*auditorSlot, now time.Time) 
 	if status.State == Verified {
 		r.priorUnverified = 0
 	}
-	status.PriorUnverified, status.MayBeEarlier = r.priorUnverified, !t.reach.isSettled(now, t.policy.PassLifetime)
+	status.PriorUnverified, status.MayBeEarlier = r.priorUnverified, !t.reach.hasAllVerdicts(now, t.policy.PassLifetime)
 	status.inheritTimes(r.status, votes.passes, t.reach.since, now)
 	r.status, r.reviewAt = status, t.findNextReview(r, now)
 	r.hasCurrentMajority = status.State == Verified && 2*votes.currentPassCount > r.countCurrentSlots()

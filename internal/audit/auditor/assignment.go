@@ -271,7 +271,7 @@ func (s *Service) setOutcome(d *auditAssignment, target *audit.Target, outcome a
 	d.outcome = outcome
 	switch {
 	case outcome == previous:
-	case outcome >= attestation.OutcomeMisconduct && outcome != attestation.OutcomeOutsourcing:
+	case outcome >= attestation.OutcomeProtocolViolation && outcome != attestation.OutcomeOutsourcing:
 		// A verdict on a protocol violation waits for the attestation of the round.
 	case outcome == attestation.OutcomePass && !target.HasCurrentMajority:
 		s.requestAttestation(urgencyFlood, now)

@@ -196,7 +196,7 @@ func TestSecondIncarnationIsDetectedWhenGossipRelaysOnlyIt(t *testing.T) {
 }
 
 func TestOnlyMajorityIsInheritedAndMinorityCannotExtendIt(t *testing.T) {
-	for _, outcome := range []attestation.Outcome{attestation.OutcomeMisconduct, attestation.OutcomeFalseProgress} {
+	for _, outcome := range []attestation.Outcome{attestation.OutcomeProtocolViolation, attestation.OutcomeFalseProgress} {
 		t.Run(outcome.String(), func(t *testing.T) {
 			runMesh(t, 4, func(m *testMesh) {
 				file, honest := testFiles()[20], []int{0, 3}

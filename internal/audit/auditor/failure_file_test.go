@@ -34,7 +34,7 @@ func TestStoredFailureAppliesOnlyIfIntactAndWithinItsLifetime(t *testing.T) {
 					m.t.Errorf("%s exists in a mesh without a failure", failureFileName)
 				}
 				encoded := signing.Encode([]violation.Failure{{
-					Server: m.servers[0].service.key, Outcome: attestation.OutcomeMisconduct, Expiry: attestation.EncodeExpiry(time.Now().Add(test.remaining)),
+					Server: m.servers[0].service.key, Outcome: attestation.OutcomeProtocolViolation, Expiry: attestation.EncodeExpiry(time.Now().Add(test.remaining)),
 				}})
 				if test.isDamaged {
 					encoded = encoded[:len(encoded)-1]
@@ -54,7 +54,7 @@ func TestStoredFailureAppliesOnlyIfIntactAndWithinItsLifetime(t *testing.T) {
 func storeFailure(t *testing.T, s *Service, server byte, remaining time.Duration, now time.Time) []violation.Failure {
 	t.Helper()
 	s.violations.Store.Add(violation.Failure{
-		Server: signing.PublicKey{server}, Outcome: attestation.OutcomeMisconduct, Expiry: attestation.EncodeExpiry(s.config.Gossip.Now().Add(remaining)),
+		Server: signing.PublicKey{server}, Outcome: attestation.OutcomeProtocolViolation, Expiry: attestation.EncodeExpiry(s.config.Gossip.Now().Add(remaining)),
 	})
 	s.writeFailures(t.Context(), now)
 	s.workers.Wait()

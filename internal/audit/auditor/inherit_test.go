@@ -57,7 +57,7 @@ func TestReferralCountsOnlyWhatTheAuditorFetchesAndIsRateLimited(t *testing.T) {
 			referrer.inbox.ReferReport(accused.service.key, gossip.ReportID{Rank: rank})
 		}
 		m.waitForState(45*time.Second, audit.Unverified, 0)
-		m.requireCause(m.listRunning(), audit.CauseMisconduct, 0)
+		m.requireCause(m.listRunning(), audit.CauseProtocolViolation, 0)
 	})
 }
 

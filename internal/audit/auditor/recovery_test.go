@@ -190,7 +190,7 @@ func TestRedirectPassesOnlyToAnotherVerifiedServer(t *testing.T) {
 }
 
 // The large side has seen nothing of the cheat, and supplies most of its auditors after the partition.
-func TestMisconductThatIsDetectedInPartitionStaysUnverifiedAfterIt(t *testing.T) {
+func TestViolationThatIsDetectedInPartitionStaysUnverifiedAfterIt(t *testing.T) {
 	runMeshOf(t, 24, 24, 45*time.Second, func(m *testMesh) {
 		const cheat = 0
 		side := append(m.listRunning(append(m.listAuditors(cheat), cheat)...)[:5], cheat)
@@ -208,7 +208,7 @@ func TestMisconductThatIsDetectedInPartitionStaysUnverifiedAfterIt(t *testing.T)
 		m.setPartition(side...)
 		time.Sleep(time.Minute)
 		m.checkThroughout(4*time.Minute, func() error { misbehave(); return nil })
-		m.requireCause(side, audit.CauseMisconduct, cheat)
+		m.requireCause(side, audit.CauseProtocolViolation, cheat)
 		m.setPartition()
 		m.checkThroughout(2*time.Minute, func() error { misbehave(); return m.checkState(m.listRunning(), audit.Unverified, []int{cheat}) })
 	})
@@ -223,7 +223,7 @@ func TestAccusersThatKeepReturningDelayFirstPassAtMostTwoRounds(t *testing.T) {
 		m.startServer(honest)
 		for _, group := range [][]int{accusers[:4], accusers[4:]} {
 			for _, index := range group {
-				m.startServer(index, func(s *testServer) { s.accuseFirstServer(attestation.OutcomeMisconduct, testFiles()[1]) })
+				m.startServer(index, func(s *testServer) { s.accuseFirstServer(attestation.OutcomeProtocolViolation, testFiles()[1]) })
 			}
 			time.Sleep(25 * time.Second)
 		}

@@ -96,7 +96,7 @@ func (s *Service) checkSamples(question *challenge.Challenge, response *challeng
 
 func (s *Service) listFlagExpiries(verdicts []attestation.Verdict) (expiries []attestation.FlagExpiry) {
 	for _, verdict := range verdicts {
-		if verdict.Outcome == attestation.OutcomeMisconduct && len(expiries) < attestation.MaxObservationCount {
+		if verdict.Outcome == attestation.OutcomeProtocolViolation && len(expiries) < attestation.MaxObservationCount {
 			expiry := s.violations.GetFlagExpiry(s.Snapshot().Servers[verdict.Server].Key)
 			expiries = append(expiries, attestation.FlagExpiry{Server: verdict.Server, UnixSeconds: attestation.EncodeExpiry(expiry)})
 		}

@@ -67,7 +67,7 @@ func TestOnlySamplesThatNoAuditorDrawsAreViolations(t *testing.T) {
 	}
 }
 
-func TestMisconductTowardMostAuditorsMakesServerUnverifiedForOnePeriod(t *testing.T) {
+func TestViolationsTowardMostAuditorsMakeServerUnverifiedForOnePeriod(t *testing.T) {
 	runMesh(t, 4, func(m *testMesh) {
 		reportViolations := func(victim int) {
 			for range 3 {
@@ -79,7 +79,7 @@ func TestMisconductTowardMostAuditorsMakesServerUnverifiedForOnePeriod(t *testin
 		reportViolations(2)
 		reportViolations(3)
 		m.waitForState(45*time.Second, audit.Unverified, 0)
-		m.requireCause(m.listRunning(), audit.CauseMisconduct, 0)
+		m.requireCause(m.listRunning(), audit.CauseProtocolViolation, 0)
 		m.keepState(9*time.Minute, audit.Unverified, 0)
 		m.waitForState(100*time.Second, audit.Verified, 0)
 	})

@@ -129,7 +129,7 @@ func (e *Evaluator) EvaluateAudit(r *Record, proven ProvenAudit, now time.Time) 
 	flagErr := e.Monitor.CheckPeer(proven.Target.Status.Key)
 	switch {
 	case flagErr != nil:
-		return attestation.OutcomeMisconduct, flagErr
+		return attestation.OutcomeProtocolViolation, flagErr
 	case r.withholding.hasLasted(withholdingRounds, now, e.Policy):
 		return attestation.OutcomeWithholding, checks.RelayErr
 	case r.minorityVerdicts.hasLasted(falseVerdictRounds, now, e.Policy):

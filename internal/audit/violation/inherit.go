@@ -13,7 +13,7 @@ import (
 )
 
 // suspicionOutcomes are the verdicts that no accident explains.
-var suspicionOutcomes = []attestation.Outcome{attestation.OutcomeMisconduct, attestation.OutcomeWithholding, attestation.OutcomeFalseVerdicts}
+var suspicionOutcomes = []attestation.Outcome{attestation.OutcomeProtocolViolation, attestation.OutcomeWithholding, attestation.OutcomeFalseVerdicts}
 
 // outcomeSuspicion is the key of the failure that is recorded for any mix of suspicionOutcomes.
 const outcomeSuspicion = attestation.OutcomeWithholding
@@ -69,7 +69,7 @@ func (e *Evaluator) RecordMajorityVerdicts(status *audit.ServerStatus, findMajor
 	if _, isFound := findMajority(status.Index, suspicionOutcomes...); isFound {
 		e.recordFailure(Failure{Server: status.Key, Outcome: outcomeSuspicion})
 	}
-	if majority, isFound := findMajority(status.Index, attestation.OutcomeMisconduct); isFound {
+	if majority, isFound := findMajority(status.Index, attestation.OutcomeProtocolViolation); isFound {
 		e.recordFlag(status.Key, majority.FlagExpiry)
 	}
 	for _, outcome := range storageOutcomes {
@@ -99,7 +99,7 @@ func (e *Evaluator) RecordOwnVerdict(r *Record, server signing.PublicKey, outcom
 		e.recordFailure(Failure{Server: server, Outcome: outcomeSuspicion})
 	}
 	switch samples := r.ListUnprovenFiles(outcome); {
-	case outcome == attestation.OutcomeMisconduct:
+	case outcome == attestation.OutcomeProtocolViolation:
 		e.recordFlag(server, e.GetFlagExpiry(server))
 	case len(samples) > 0:
 		e.recordFailure(Failure{Server: server, Outcome: outcome, IsOwn: true}, samples)
@@ -129,7 +129,7 @@ func (r *Record) ListUnprovenFiles(outcome attestation.Outcome) []challenge.Samp
 
 // recordFlag stores a flag until expiry, and for at most one lifetime.
 func (e *Evaluator) recordFlag(server signing.PublicKey, expiry time.Time) {
-	failure := Failure{Server: server, Outcome: attestation.OutcomeMisconduct}
+	failure := Failure{Server: server, Outcome: attestation.OutcomeProtocolViolation}
 	failure.Expiry = min(attestation.EncodeExpiry(expiry), attestation.EncodeExpiry(e.MeshTime().Add(e.computeLifetime(&failure))))
 	e.Store.Add(failure)
 }
@@ -157,7 +157,7 @@ func (e *Evaluator) HasOutsourced(server signing.PublicKey) bool {
 // pass it for lack of history. An inherited flag ends no later than those that it came from.
 func (e *Evaluator) InheritFailures(r *Record, server signing.PublicKey) {
 	_, r.isSuspected = e.findFailure(failureKey{server: server, outcome: outcomeSuspicion})
-	if flag, found := e.findFailure(failureKey{server: server, outcome: attestation.OutcomeMisconduct}); found {
+	if flag, found := e.findFailure(failureKey{server: server, outcome: attestation.OutcomeProtocolViolation}); found {
 		e.Monitor.FlagPeer(server, e.computeRemainingTime(&flag))
 	}
 	e.inheritFiles(&r.Receipts, server, attestation.OutcomeFalseReceipt)

@@ -13,7 +13,7 @@ import (
 
 func FuzzStoreFlagsNoServerBeyondOnePeriodAndRequiresOnlyKnownFiles(f *testing.F) {
 	accused, known, policy := signing.PublicKey{1}, content.ID{2}, membership.DefaultPolicy()
-	for _, outcome := range []attestation.Outcome{attestation.OutcomeMisconduct, attestation.OutcomeFalseReceipt, attestation.OutcomeFalseProgress} {
+	for _, outcome := range []attestation.Outcome{attestation.OutcomeProtocolViolation, attestation.OutcomeFalseReceipt, attestation.OutcomeFalseProgress} {
 		for _, remaining := range []time.Duration{5 * time.Minute, 5 * time.Hour} {
 			expiry := attestation.EncodeExpiry(time.Now().Add(remaining))
 			f.Add(signing.Encode([]Failure{{Server: accused, Outcome: outcome, Expiry: expiry, FileLists: [][]content.ID{{known, {}}}}}))

@@ -21,10 +21,10 @@ var (
 type Fingerprint struct {
 	_      struct{} `cbor:",toarray"`
 	Digest uint64
-	// IsSettled is set if the times are old enough, and no program has the file open for writing or, where that is unknown, may have
+	// IsStable is set if the times are old enough, and no program has the file open for writing or, where that is unknown, may have
 	// had so recently. A write through a memory mapping changes no time if its page is dirty.
-	IsSettled bool
-	// IsConclusive is set if every later write changes Digest: the file is settled, and not on a file system in memory.
+	IsStable bool
+	// IsConclusive is set if every later write changes Digest: the file is stable, and not on a file system in memory.
 	IsConclusive bool
 }
 
@@ -42,8 +42,8 @@ func ReadFingerprint(file *os.File) Fingerprint {
 			hasWriter = isOpen
 		}
 	}
-	isSettled := !hasWriter && current.isSettled(now, traits.isLocal)
-	return Fingerprint{Digest: maphash.Comparable(fingerprintSeed, current), IsSettled: isSettled, IsConclusive: isSettled && !traits.isInMemory}
+	isStable := !hasWriter && current.isStable(now, traits.isLocal)
+	return Fingerprint{Digest: maphash.Comparable(fingerprintSeed, current), IsStable: isStable, IsConclusive: isStable && !traits.isInMemory}
 }
 
 // deviceTraits describes a file system.

@@ -103,7 +103,7 @@ func (c *Cache) Compute(name string, file *os.File, read func() (Facts, error)) 
 	before, beforeErr := readStamp(file)
 	facts, err := read()
 	after, afterErr := readStamp(file)
-	if errors.Join(beforeErr, err, afterErr) == nil && before == after && before.isSettled(startTime, findDeviceTraits(before.device, filepath.Join(c.treePath, name)).isLocal) {
+	if errors.Join(beforeErr, err, afterErr) == nil && before == after && before.isStable(startTime, findDeviceTraits(before.device, filepath.Join(c.treePath, name)).isLocal) {
 		c.table.put(c.deriveKey(name, before), facts)
 	}
 	return facts, err

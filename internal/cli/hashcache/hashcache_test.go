@@ -79,7 +79,7 @@ func TestFileThatChangesDuringTheReadIsNotStored(t *testing.T) {
 	}
 }
 
-func TestOnlySettledStampIsStored(t *testing.T) {
+func TestOnlyStableStampIsStored(t *testing.T) {
 	fine, coarse := time.Unix(1_800_000_000, 5), time.Unix(1_800_000_000, 0)
 	for _, test := range []struct {
 		name              string
@@ -96,15 +96,15 @@ func TestOnlySettledStampIsStored(t *testing.T) {
 		{"file server, later", fine, time.Hour, false, true},
 		{"reproducible image", time.Unix(1, 0), 1000 * time.Hour, true, false},
 	} {
-		if actual := (stamp{changedUnixNano: test.changed.UnixNano()}).isSettled(test.changed.Add(test.age), test.isLocal); actual != test.expected {
-			t.Errorf("%s: isSettled = %v, expected %v", test.name, actual, test.expected)
+		if actual := (stamp{changedUnixNano: test.changed.UnixNano()}).isStable(test.changed.Add(test.age), test.isLocal); actual != test.expected {
+			t.Errorf("%s: isStable = %v, expected %v", test.name, actual, test.expected)
 		}
 	}
 	cache, path := openFixture(t)
 	cache.getTime = func() time.Time { return oldTime }
 	computeFacts(t, cache, path, testFacts, func() {})
 	if _, isHit := cache.Lookup("file", statFile(t, path)); isHit {
-		t.Error("Compute has stored an unsettled file")
+		t.Error("Compute has stored an unstable file")
 	}
 }
 

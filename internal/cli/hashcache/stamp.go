@@ -28,8 +28,8 @@ func (s stamp) getResolution() time.Duration {
 	return fineResolution
 }
 
-// isSettled reports whether a change from now on gets another change time.
-func (s stamp) isSettled(now time.Time, isLocal bool) bool {
+// isStable reports whether a change from now on gets another change time.
+func (s stamp) isStable(now time.Time, isLocal bool) bool {
 	changed, minAge := time.Unix(0, s.changedUnixNano), s.getResolution()
 	if !isLocal {
 		minAge += maxClockSkew

@@ -45,7 +45,7 @@ func (o localOrigin) scanFile(ctx context.Context, file *File) error {
 	}
 	defer func() { _ = opened.Close() }()
 	cache := o.cache
-	if file.Fingerprint = hashcache.ReadFingerprint(opened); !file.Fingerprint.IsSettled {
+	if file.Fingerprint = hashcache.ReadFingerprint(opened); !file.Fingerprint.IsStable {
 		cache = nil
 	}
 	if facts, isProven := cache.Lookup(file.Name, info); isUsable(facts, *file, o.tree.options) {

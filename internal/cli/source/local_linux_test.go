@@ -39,7 +39,7 @@ func TestFinishedWriteThroughAMappingOfAFileInMemoryIsDetected(t *testing.T) {
 	defer func() { require.NoError(t, os.RemoveAll(directory)) }()
 	path, options := filepath.Join(directory, "data"), Options{CacheDirectory: t.TempDir()}
 	require.NoError(t, os.WriteFile(path, []byte("data"), 0o600))
-	waitUntilSettled(t, path)
+	waitUntilStable(t, path)
 	tree, _ := scanPath(t, path, options)
 	writable, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, err)

@@ -31,14 +31,14 @@ func readFingerprint(t *testing.T, path string) hashcache.Fingerprint {
 	return hashcache.ReadFingerprint(opened)
 }
 
-// waitUntilSettled skips the test where that takes minutes.
-func waitUntilSettled(t *testing.T, path string) {
+// waitUntilStable skips the test where that takes minutes.
+func waitUntilStable(t *testing.T, path string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports whether a file is open for writing")
 	}
-	for deadline := time.Now().Add(10 * time.Second); !readFingerprint(t, path).IsSettled; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(10 * time.Second); !readFingerprint(t, path).IsStable; time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("the fingerprint of %s is not settled", path)
+			t.Fatalf("the fingerprint of %s is not stable", path)
 		}
 	}
 }
@@ -101,7 +101,7 @@ func TestFinalCheckDetectsARewriteThatChangesNoTime(t *testing.T) {
 func TestUnchangedFileIsNotReadUnlessRehashed(t *testing.T) {
 	directory, cacheDirectory := writeTree(t, map[string]string{"data": "data"}), t.TempDir()
 	path := filepath.Join(directory, "data")
-	waitUntilSettled(t, path)
+	waitUntilStable(t, path)
 	if !readFingerprint(t, path).IsConclusive {
 		t.Skip("TMPDIR is in memory")
 	}
@@ -132,7 +132,7 @@ func TestCacheHidesNoKeyAndNoWrongChecksum(t *testing.T) {
 	directory := writeTree(t, map[string]string{"data": "data", "key": testKey, "SUMS": strings.Repeat("0", 64) + "  data\n"})
 	options := Options{CacheDirectory: t.TempDir()}
 	for _, name := range []string{"data", "key"} {
-		waitUntilSettled(t, filepath.Join(directory, name))
+		waitUntilStable(t, filepath.Join(directory, name))
 	}
 	for range 2 {
 		if _, keyCount := scanPath(t, directory, options); keyCount != 1 {

@@ -44,11 +44,11 @@ func Audit(ctx context.Context, c *session.Client, server string, options model.
 		return model.AuditResult{}, err
 	}
 	result.SampleCount = len(samples)
-	examineServer(ctx, c, download.Mirror{ID: status.Key, Operator: status.OperatorIndex, URL: url}, statement, samples, &result)
+	auditServer(ctx, c, download.Mirror{ID: status.Key, Operator: status.OperatorIndex, URL: url}, statement, samples, &result)
 	return result, ctx.Err()
 }
 
-func examineServer(ctx context.Context, c *session.Client, mirror download.Mirror, statement *attestation.Statement, samples []session.ChunkSample, result *model.AuditResult) {
+func auditServer(ctx context.Context, c *session.Client, mirror download.Mirror, statement *attestation.Statement, samples []session.ChunkSample, result *model.AuditResult) {
 	for isFirst := true; isFirst || result.ProvenCount < len(samples); isFirst = false {
 		batch := samples[result.ProvenCount:min(result.ProvenCount+challenge.MaxSampleCount, len(samples))]
 		assessment := c.SendChallenge(ctx, mirror, statement, batch)

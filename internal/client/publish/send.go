@@ -23,10 +23,10 @@ import (
 const (
 	// probeInterval separates the requests that show whether a server that has a large change is alive.
 	probeInterval = time.Second
-	// A server is given up after firstSilenceTimeout without an answer or a write. Each such server
-	// adds silenceTimeoutStep for the next, in case the path is slow.
-	firstSilenceTimeout = 3 * time.Second
-	silenceTimeoutStep  = time.Second
+	// A server is given up after firstStallTimeout without an answer or a write. Each such server
+	// adds stallTimeoutStep for the next, in case the path is slow.
+	firstStallTimeout = 3 * time.Second
+	stallTimeoutStep  = time.Second
 )
 
 // changeSender sends one change, possibly to several servers. It is safe for concurrent use.
@@ -114,17 +114,17 @@ func (c *changeCall) probeServer(ctx context.Context, target *session.Server) {
 // waitForTimeout returns the reason to end the request.
 func (c *changeCall) waitForTimeout(ctx context.Context) error {
 	c.mutex.Lock()
-	silenceTimeout := firstSilenceTimeout + time.Duration(c.silentCount)*silenceTimeoutStep
+	stallTimeout := firstStallTimeout + time.Duration(c.silentCount)*stallTimeoutStep
 	c.mutex.Unlock()
 	for wakeup.Sleep(ctx, probeInterval/4) == nil {
 		if c.link.MeasureIdleTime(*c.writeTime.Load()) > session.CallTimeout {
 			return session.ErrCallTimeout
 		}
-		if c.link.MeasureIdleTime(*c.aliveTime.Load()) > silenceTimeout {
+		if c.link.MeasureIdleTime(*c.aliveTime.Load()) > stallTimeout {
 			c.mutex.Lock()
 			c.silentCount++
 			c.mutex.Unlock()
-			return fmt.Errorf("the server was silent for timeout=%v", silenceTimeout)
+			return fmt.Errorf("the server was silent for timeout=%v", stallTimeout)
 		}
 	}
 	return context.Cause(ctx)

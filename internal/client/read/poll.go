@@ -44,7 +44,7 @@ func pollOperators(ctx context.Context, c *session.Client, target target) (*sess
 	var answers []*session.View
 	var isSigned atomic.Bool
 	operators := map[int]bool{}
-	err := session.CollectAnswers(ctx, c.Servers, session.AskPlan{AnswerCount: polledOperatorCount, IsSettled: isSigned.Load}, call, func(next pollAnswer) int {
+	err := session.CollectAnswers(ctx, c.Servers, session.AskPlan{AnswerCount: polledOperatorCount, HasSignedAnswer: isSigned.Load}, call, func(next pollAnswer) int {
 		answers = append(answers, next.View)
 		if next.operator >= 0 {
 			operators[next.operator] = true

@@ -26,8 +26,8 @@ var errNoServer = fmt.Errorf("%w: the archive file lists no server; name one wit
 type AskPlan struct {
 	// AnswerCount is the number of servers that are asked at once.
 	AnswerCount int
-	// IsSettled is set for a poll. While it reports true, the poll asks only seeds and near servers.
-	IsSettled func() bool
+	// HasSignedAnswer is set for a poll. While it reports true, the poll asks only seeds and near servers.
+	HasSignedAnswer func() bool
 	// IsSmall marks a request whose time is about one round trip.
 	IsSmall bool
 	// ExpectedDuration postpones the hedge of a request that makes the server wait for something.
@@ -46,7 +46,9 @@ type AskPlan struct {
 
 // needsSeeds reports whether the request compares or merges unsigned answers. Those count only if they are
 // from distinct servers, and every URL of a holder map may lead to the server that sent the map.
-func (p AskPlan) needsSeeds() bool { return p.AnswerCount > 1 && p.IsSettled == nil && !p.isSample }
+func (p AskPlan) needsSeeds() bool {
+	return p.AnswerCount > 1 && p.HasSignedAnswer == nil && !p.isSample
+}
 
 // Server is the destination of one request.
 type Server struct {

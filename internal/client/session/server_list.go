@@ -127,7 +127,7 @@ func (l *serverList) planLookup(plan AskPlan) download.Lookup {
 		if plan.AnswerCount > 1 {
 			lookup.PreferredURL = near.seed.URL // One map must not choose every server of a poll.
 		}
-		if plan.IsSettled != nil {
+		if plan.HasSignedAnswer != nil {
 			lookup.Mirrors = slices.Concat(near.mirrors, l.Seeds)
 		} else if plan.needsSeeds() {
 			lookup.Mirrors = l.Seeds
@@ -151,7 +151,7 @@ func (l *serverList) planLookup(plan AskPlan) download.Lookup {
 		return lookup
 	}
 	lookup.ListOthers = func(context.Context) []download.Mirror {
-		if plan.IsSettled != nil && plan.IsSettled() {
+		if plan.HasSignedAnswer != nil && plan.HasSignedAnswer() {
 			return nil
 		}
 		return all

@@ -16,15 +16,15 @@ type lockOffer struct {
 	hash        signing.Hash
 }
 
-// mayAdopt reports whether lock is above the local one. A witness never replaces its lock.
-func (s *epochState) mayAdopt(lock *Lock) bool {
+// mayReplaceLock reports whether lock is above the local one. A witness never replaces its lock.
+func (s *epochState) mayReplaceLock(lock *Lock) bool {
 	return lock.Rank() > s.lock.Rank() && (s.lock == nil || s.isVoter())
 }
 
 // offerLock verifies a lock and queues it for adoption, if it is above the local one and not
 // from a later round. Nil is ignored.
 func (m *Machine) offerLock(senderIndex int, lock *Lock) error {
-	if !m.mayAdopt(lock) || lock.Prepares.Round > m.round.number {
+	if !m.mayReplaceLock(lock) || lock.Prepares.Round > m.round.number {
 		return nil
 	}
 	offer := lockOffer{senderIndex: senderIndex, lock: lock, hash: lock.Header.Hash()}
@@ -46,16 +46,16 @@ func (s *epochState) findOffer(senderIndex int) int {
 	return slices.IndexFunc(s.offers, func(offer lockOffer) bool { return offer.senderIndex == senderIndex })
 }
 
-// adoptLocks locks the highest offered header whose change set is known. That is safe: once a
+// applyOfferedLocks locks the highest offered header whose change set is known. That is safe: once a
 // quorum has committed a header in a round, every later prepare certificate is for that header.
-func (m *Machine) adoptLocks() {
+func (m *Machine) applyOfferedLocks() {
 	for _, offer := range m.offers {
-		if known := m.findBody(offer.hash); known != nil && m.mayAdopt(offer.lock) {
+		if known := m.findBody(offer.hash); known != nil && m.mayReplaceLock(offer.lock) {
 			m.lock, m.lockedBody = offer.lock, known
 			m.saveState()
 		}
 	}
-	m.offers = slices.DeleteFunc(m.offers, func(offer lockOffer) bool { return !m.mayAdopt(offer.lock) })
+	m.offers = slices.DeleteFunc(m.offers, func(offer lockOffer) bool { return !m.mayReplaceLock(offer.lock) })
 }
 
 // lacksChangeSet reports whether the round has a proposal whose change set has not arrived.

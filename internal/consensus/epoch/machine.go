@@ -167,7 +167,7 @@ func (m *Machine) finishStep() Effects {
 		}
 	case m.selfIndex >= 0:
 		m.collectChecks()
-		m.adoptLocks()
+		m.applyOfferedLocks()
 		m.runRestart()
 		m.reportStoredLock()
 		m.fetchChangeSets()
@@ -181,7 +181,7 @@ func (m *Machine) finishStep() Effects {
 
 func (m *Machine) applyVoterRules() {
 	m.collectChecks()
-	m.adoptLocks()
+	m.applyOfferedLocks()
 	m.runRestart()
 	if !m.isActive && m.hasElapsed(m.dueAt) {
 		m.activate()

@@ -58,8 +58,8 @@ func (s *restartState) recordAnswer(senderIndex int, answer *Message) {
 
 // hasSpanningQuorum reports whether a quorum spans one query, with an intact member of every other
 // quorum. At that query's opening none of them had lost its state since its first answer, so their
-// later answers are those of one instant. An answer counts only if isAdopted is true for its sender.
-func (s *restartState) hasSpanningQuorum(signers signerSet, isAdopted func(index int) bool) bool {
+// later answers are those of one instant. An answer counts only if isLockApplied is true for its sender.
+func (s *restartState) hasSpanningQuorum(signers signerSet, isLockApplied func(index int) bool) bool {
 	isTried := map[uint64]bool{}
 	for _, candidate := range s.responders {
 		sequence := candidate.heardSequence + 1
@@ -67,7 +67,7 @@ func (s *restartState) hasSpanningQuorum(signers signerSet, isAdopted func(index
 			continue
 		}
 		isTried[sequence] = true
-		isSpanning := func(index int) bool { return s.responders[index].spansQuery(sequence) && isAdopted(index) }
+		isSpanning := func(index int) bool { return s.responders[index].spansQuery(sequence) && isLockApplied(index) }
 		if signers.hasQuorum(isSpanning) && signers.intersectsEveryQuorum(func(index int) bool { return isSpanning(index) && s.responders[index].isIntact }) {
 			return true
 		}
@@ -77,13 +77,13 @@ func (s *restartState) hasSpanningQuorum(signers signerSet, isAdopted func(index
 
 // listAwaited returns the indexes of the signers whose answer is needed: those that have not answered and,
 // once a quorum has, those that are not intact or do not span the query after the latest first answer.
-func (s *restartState) listAwaited(isAdopted func(index int) bool) (awaited []int) {
+func (s *restartState) listAwaited(isLockApplied func(index int) bool) (awaited []int) {
 	var heardSequence uint64
 	for _, answered := range s.responders {
 		heardSequence = max(heardSequence, answered.heardSequence)
 	}
 	for index, answered := range s.responders {
-		if answered.incarnation == nil || !isAdopted(index) || (s.hasQuorum && (!answered.isIntact || !answered.spansQuery(heardSequence+1))) {
+		if answered.incarnation == nil || !isLockApplied(index) || (s.hasQuorum && (!answered.isIntact || !answered.spansQuery(heardSequence+1))) {
 			awaited = append(awaited, index)
 		}
 	}
@@ -159,18 +159,18 @@ func (m *Machine) runRestart() {
 	if m.selfIndex >= 0 {
 		state.responders[m.selfIndex] = responder{incarnation: &m.config.Incarnation, answeredSequence: state.sequence + 1, isIntact: m.isIntact()}
 	}
-	isAdopted := func(index int) bool { return m.findOffer(index) < 0 }
+	isLockApplied := func(index int) bool { return m.findOffer(index) < 0 }
 	if !state.hasQuorum && m.hasQuorum(func(index int) bool { return state.responders[index].incarnation != nil }) {
 		state.hasQuorum, state.resend = true, resendTimer{}
 	}
-	if state.hasQuorum && (m.config.IsStarting == nil || !m.config.IsStarting()) && state.hasSpanningQuorum(m.signerSet, isAdopted) {
+	if state.hasQuorum && (m.config.IsStarting == nil || !m.config.IsStarting()) && state.hasSpanningQuorum(m.signerSet, isLockApplied) {
 		// The epoch is needed now: only its certificate shows which earlier votes took effect.
 		m.restart, m.dueAt = restartState{isFinished: true, epoch: m.epoch, round: m.round.number, sequence: state.sequence}, m.now
 		return
 	}
 	if state.resend.expire(&m.clock, m.config.RoundTimeout) {
 		state.sequence++
-		awaited := slices.DeleteFunc(state.listAwaited(isAdopted), func(index int) bool { return index == m.selfIndex })
+		awaited := slices.DeleteFunc(state.listAwaited(isLockApplied), func(index int) bool { return index == m.selfIndex })
 		m.send(m.newQuery(state.sequence > state.baseSequence+1), selectReceivers(state, m.config, m.signers, awaited)...)
 	}
 }

@@ -129,7 +129,7 @@ func (m *Machine) aggregatePrepares() {
 		lock := &Lock{Header: m.round.proposal.header, Prepares: *aggregateQuorum(m.config.Signatures, &m.votes, certificate.Prepare, hash, prepares)}
 		m.broadcast(&Message{Kind: KindPrepared, Lock: lock})
 		m.offers = append(m.offers, lockOffer{senderIndex: m.selfIndex, lock: lock, hash: hash})
-		m.adoptLocks()
+		m.applyOfferedLocks()
 	}
 }
 

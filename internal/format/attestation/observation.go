@@ -5,7 +5,7 @@ import "time"
 // MaxObservationCount bounds the flag expiries of one attestation, and its measurements.
 const MaxObservationCount = 64
 
-// FlagExpiry says when the signer's verdict of [OutcomeMisconduct] on a server ends. It is encoded as an array.
+// FlagExpiry says when the signer's verdict of [OutcomeProtocolViolation] on a server ends. It is encoded as an array.
 type FlagExpiry struct {
 	_      struct{} `cbor:",toarray"`
 	Server uint32

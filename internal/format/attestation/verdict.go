@@ -29,8 +29,8 @@ const (
 	OutcomeDuplicate
 	// OutcomeFalseProgress means that the server lacks a file that it reported as repaired.
 	OutcomeFalseProgress
-	// OutcomeMisconduct means that the server sent the auditor invalid reports or challenges, or a flood.
-	OutcomeMisconduct
+	// OutcomeProtocolViolation means that the server sent the auditor invalid reports or challenges, or a flood.
+	OutcomeProtocolViolation
 	// OutcomeWithholding means that the server does not serve gossip that the auditor sent it.
 	OutcomeWithholding
 	// OutcomeFalseVerdicts means that the server keeps failing servers that most auditors pass.

@@ -12,7 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// writeTimeoutFactor sets the timeout of one fragment's write, in multiples of SilenceTimeout.
+// writeTimeoutFactor sets the timeout of one fragment's write, in multiples of PingTimeout.
 const writeTimeoutFactor = 3
 
 var (
@@ -149,7 +149,7 @@ func (l *link) enqueueLocked(m *message) error {
 	l.lastActivity = time.Now()
 	if l.probe == probeInactive && l.needsProbe(m) {
 		l.probe = probeWaiting
-		l.probeTimer.Reset(l.transport.config.SilenceTimeout / 5)
+		l.probeTimer.Reset(l.transport.config.PingTimeout / 5)
 	}
 	if !l.isWriting {
 		l.isWriting = l.transport.spawn(l.writeFrames)
@@ -182,7 +182,7 @@ func (l *link) writeFrames() {
 		if len(frames) == 0 {
 			return
 		}
-		_ = l.connection.SetWriteDeadline(time.Now().Add(writeTimeoutFactor * l.transport.config.SilenceTimeout))
+		_ = l.connection.SetWriteDeadline(time.Now().Add(writeTimeoutFactor * l.transport.config.PingTimeout))
 		if _, err := l.connection.Write(frames); err != nil {
 			l.cancel(err)
 			return
@@ -247,7 +247,7 @@ func (l *link) recordReceive() {
 		return
 	}
 	l.probe = probeWaiting
-	l.probeTimer.Reset(l.transport.config.SilenceTimeout / 5)
+	l.probeTimer.Reset(l.transport.config.PingTimeout / 5)
 }
 
 func (l *link) checkProbe() {
@@ -256,7 +256,7 @@ func (l *link) checkProbe() {
 	switch l.probe {
 	case probeWaiting:
 		l.probe = probePinged
-		l.probeTimer.Reset(l.transport.config.SilenceTimeout)
+		l.probeTimer.Reset(l.transport.config.PingTimeout)
 		l.sendPingLocked() // Without a pong, the timer closes the link.
 	case probePinged:
 		l.cancel(errSilent)
@@ -271,7 +271,7 @@ func (l *link) retire() {
 	defer l.mutex.Unlock()
 	if !l.isRetired && l.enqueueLocked(&message{kind: kindGoodbye}) == nil {
 		l.isRetired = true
-		l.idleTimer.Reset(l.transport.config.SilenceTimeout / 2)
+		l.idleTimer.Reset(l.transport.config.PingTimeout / 2)
 	}
 }
 
@@ -279,7 +279,7 @@ func (l *link) checkIdle() {
 	l.mutex.Lock()
 	timeout, isRetired := l.transport.config.IdleTimeout, l.isRetired
 	if isRetired {
-		timeout = l.transport.config.SilenceTimeout / 2
+		timeout = l.transport.config.PingTimeout / 2
 	}
 	remaining := timeout - time.Since(l.lastActivity)
 	if l.isWriting || len(l.calls) > 0 || l.handlerCount > 0 {

@@ -39,10 +39,10 @@ type Config struct {
 	// IdleTimeout closes a link without traffic. Zero means 150 s, which outlasts the
 	// default audit and epoch intervals, so that routine traffic needs no new handshake.
 	IdleTimeout time.Duration
-	// SilenceTimeout closes a link whose peer does not answer a ping. Zero means 10 s.
-	SilenceTimeout time.Duration
-	Logger         *slog.Logger
-	Metrics        prometheus.Registerer
+	// PingTimeout closes a link whose peer does not answer a ping. Zero means 10 s.
+	PingTimeout time.Duration
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Transport is the [Network] of a server: one mutual TLS link per peer, opened on demand by
@@ -86,7 +86,7 @@ func New(config Config) (*Transport, error) {
 		return nil, errors.New("create transport: Listener and Members are required")
 	}
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 150*time.Second)
-	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 10*time.Second)
+	config.PingTimeout = cmp.Or(config.PingTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Dial == nil {
 		config.Dial = config.dialTCP

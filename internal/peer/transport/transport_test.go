@@ -152,7 +152,7 @@ func TestHighPriorityMessageOvertakesALargeOne(t *testing.T) {
 
 func TestSilentPeerFailsItsCalls(t *testing.T) {
 	var faults faultyLinks
-	first, second := startPair(t, faults.install, func(c *Config) { c.SilenceTimeout = time.Second })
+	first, second := startPair(t, faults.install, func(c *Config) { c.PingTimeout = time.Second })
 	first.requireEcho(t, second)
 	faults.discardsWrites.Store(true)
 	if _, err := first.Call(t.Context(), second.self, echoMethod, nil); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), errSilent.Error()) {
@@ -161,8 +161,8 @@ func TestSilentPeerFailsItsCalls(t *testing.T) {
 	require.WaitUntil(t, waitTimeout, "the peer is unreachable", func() bool { return !first.IsReachable(second.self) })
 }
 
-func TestSlowHandlerIsNotMistakenForSilence(t *testing.T) {
-	first, second := startPair(t, func(c *Config) { c.SilenceTimeout, c.IdleTimeout = time.Second, 100*time.Millisecond })
+func TestSlowHandlerIsNotMistakenForAnUnresponsivePeer(t *testing.T) {
+	first, second := startPair(t, func(c *Config) { c.PingTimeout, c.IdleTimeout = time.Second, 100*time.Millisecond })
 	second.Handle("test.slow/1", Options{}, func(context.Context, signing.PublicKey, []byte) ([]byte, error) {
 		time.Sleep(2 * time.Second)
 		return nil, nil
@@ -173,7 +173,7 @@ func TestSlowHandlerIsNotMistakenForSilence(t *testing.T) {
 }
 
 func TestIdleLinkClosesAndThePeerStaysReachable(t *testing.T) {
-	first, second := startPair(t, func(c *Config) { c.SilenceTimeout, c.IdleTimeout = time.Second, 100*time.Millisecond })
+	first, second := startPair(t, func(c *Config) { c.PingTimeout, c.IdleTimeout = time.Second, 100*time.Millisecond })
 	first.requireEcho(t, second)
 	require.WaitUntil(t, waitTimeout, "the link closes", func() bool { return first.countLinks()+second.countLinks() == 0 })
 	if !first.IsReachable(second.self) {
@@ -183,7 +183,7 @@ func TestIdleLinkClosesAndThePeerStaysReachable(t *testing.T) {
 }
 
 func TestSimultaneousOpenLeavesOneLink(t *testing.T) {
-	first, second := startPair(t, func(c *Config) { c.SilenceTimeout = time.Second })
+	first, second := startPair(t, func(c *Config) { c.PingTimeout = time.Second })
 	second.learnAddress(first)
 	first.Send(second.self, echoMethod, nil)
 	second.requireEcho(t, first)

@@ -143,12 +143,12 @@ func (s *Socket) recordProgress() (backlogBytes int64) {
 		s.set.setSending(s, false)
 	}
 	s.hasWritten = false
-	return computeStandingBacklog(previous, s.progress)
+	return computePersistentBacklog(previous, s.progress)
 }
 
-// computeStandingBacklog returns the bytes that the path has kept waiting from one sample to the next.
+// computePersistentBacklog returns the bytes that the path has kept waiting from one sample to the next.
 // A socket that delivers nothing, or waits for its receive window, shows nothing about the path's rate.
-func computeStandingBacklog(previous, current tcpsocket.Progress) int64 {
+func computePersistentBacklog(previous, current tcpsocket.Progress) int64 {
 	if current.AcknowledgedBytes == previous.AcknowledgedBytes || current.ReceiverLimited > previous.ReceiverLimited {
 		return 0
 	}

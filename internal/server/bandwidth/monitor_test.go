@@ -17,7 +17,7 @@ func TestOnlyALastingQueueOfADeliveringSocketIsABacklog(t *testing.T) {
 		"unreachable reader": {progress{QueuedBytes: 900}, progress{QueuedBytes: 900}, 0},
 		"slow reader":        {progress{QueuedBytes: 900}, progress{QueuedBytes: 900, AcknowledgedBytes: 10, ReceiverLimited: 1}, 0},
 	} {
-		if actual := computeStandingBacklog(testCase.previous, testCase.current); actual != testCase.expected {
+		if actual := computePersistentBacklog(testCase.previous, testCase.current); actual != testCase.expected {
 			t.Errorf("%s: backlog=%d, expected %d", name, actual, testCase.expected)
 		}
 	}

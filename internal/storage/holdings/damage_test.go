@@ -123,7 +123,7 @@ func TestRestoredBackupClaimsOnlyWhatItHas(t *testing.T) {
 	require.Equal(t, "fetched", len(h.start().repair(slices.Concat(old, recent)...)), len(recent))
 }
 
-func TestUnmountedDiskAndDescriptorShortageRetractNothing(t *testing.T) {
+func TestUnmountedDiskAndDescriptorExhaustionRetractNothing(t *testing.T) {
 	h := newHarness(t)
 	disk := h.useMemoryDisk(objectstoretest.NewDisk())
 	object := h.start().publish(1, largeSize)[0]

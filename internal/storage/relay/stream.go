@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// A request ends if its source sends no header for headerTimeout, or nothing for any request of the fetch for silenceTimeout.
+	// A request ends if its source sends no header for headerTimeout, or nothing for any request of the fetch for unresponsiveTimeout.
 	// The first is shorter, so that a holder has replaced a paused source before its own requesters give up.
-	headerTimeout  = 2 * time.Second
-	silenceTimeout = 3 * time.Second
+	headerTimeout       = 2 * time.Second
+	unresponsiveTimeout = 3 * time.Second
 )
 
 var (
@@ -66,7 +66,7 @@ func (f *Fetcher) openStream(ctx context.Context, source *peer, ranges ...protoc
 	for _, requested := range ranges {
 		s.remainingBytes += requested.End - requested.Start
 	}
-	s.watchdog = time.AfterFunc(idleTimeout, s.checkSilence)
+	s.watchdog = time.AfterFunc(idleTimeout, s.checkUnresponsive)
 	s.waitForSource(headerTimeout, func() {
 		if err := s.sendRequest(f, ranges); err != nil {
 			s.cancel(err)
@@ -100,19 +100,19 @@ func (s *stream) waitForSource(timeout time.Duration, wait func()) {
 	wait()
 }
 
-func (s *stream) checkSilence() {
+func (s *stream) checkUnresponsive() {
 	if !s.isWaiting.Load() {
 		return
 	}
-	if progressTime := s.source.progressTime.Load(); progressTime != nil && time.Since(*progressTime) < silenceTimeout {
-		s.watchdog.Reset(silenceTimeout - time.Since(*progressTime))
+	if progressTime := s.source.progressTime.Load(); progressTime != nil && time.Since(*progressTime) < unresponsiveTimeout {
+		s.watchdog.Reset(unresponsiveTimeout - time.Since(*progressTime))
 	} else {
 		s.cancel(errSilent)
 	}
 }
 
 func (s *stream) readBody(buffer []byte) (count int, err error) {
-	s.waitForSource(silenceTimeout, func() { count, err = s.body.Read(buffer[:min(int64(len(buffer)), s.remainingBytes)]) })
+	s.waitForSource(unresponsiveTimeout, func() { count, err = s.body.Read(buffer[:min(int64(len(buffer)), s.remainingBytes)]) })
 	if count == 0 {
 		return 0, err
 	}

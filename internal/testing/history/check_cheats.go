@@ -96,7 +96,7 @@ func (c *checker) findDetectionTime(server int, fault *Event) Millis {
 	for _, event := range c.views {
 		state := event.View.States[server]
 		isFailing := state == StateFailedAudit && !isConductKind && !c.mayHaveTimedOut(server, fault, event)
-		if overlapsInterval(fault, event.End, event.End) && (state == StateExcluded || state == StateMisconduct || isFailing) {
+		if overlapsInterval(fault, event.End, event.End) && (state == StateExcluded || state == StateProtocolViolation || isFailing) {
 			return event.End
 		}
 	}

@@ -28,7 +28,7 @@ func (c *checker) checkConduct() {
 	for _, event := range c.views {
 		c.report.addCase(PromiseConduct)
 		for server, state := range []byte(event.View.States) {
-			if state == StateMisconduct && c.isHonest(server, event.End) {
+			if state == StateProtocolViolation && c.isHonest(server, event.End) {
 				c.reportViolation(PromiseConduct, event, "%s shows the honest server %s as unverified for its conduct", c.getName(event.View.Observer), c.getName(server))
 			}
 		}
@@ -61,7 +61,7 @@ func (c *checker) measureCheat(server int, fault *Event) CheatResult {
 			if state == StateVerified {
 				verifiedCount++
 			}
-		} else if state == StateExcluded || state == StateFailedAudit || state == StateMisconduct {
+		} else if state == StateExcluded || state == StateFailedAudit || state == StateProtocolViolation {
 			result.DetectionDelay = event.End - fault.Start
 		}
 	}

@@ -73,7 +73,7 @@ func (c *checker) checkQuorumLoss() {
 			lossTime = min(lossTime, time)
 			continue
 		}
-		from, to := lossTime+settleTime+c.header.SweepInterval, time-second-faultSlack
+		from, to := lossTime+settleTime+c.header.PollInterval, time-second-faultSlack
 		lossTime = endOfTime
 		if from >= to {
 			continue

@@ -121,7 +121,7 @@ func (c *checker) checkExcludedCounts() {
 	}
 }
 
-// measurePropagation records an upper bound: from the start of the last sweep in which source had
+// measurePropagation records an upper bound: from the start of the last poll in which source had
 // fewer than count exclusions, to the end of the first in which the last connected server had them.
 func (c *checker) measurePropagation(source int, first *Event, count int) {
 	from, to := first.Start, first.End
@@ -195,7 +195,7 @@ func (c *checker) checkServerStates() {
 }
 
 // isOffline reports whether the server was stopped or paused throughout the interval. Under
-// external faults, an honest server that answered no sweep counts too.
+// external faults, an honest server that answered no poll counts too.
 func (c *checker) isOffline(server int, from, to Millis) bool {
 	if slices.ContainsFunc(c.faults[server], func(event *Event) bool {
 		return event.Fault.Kind == FaultDown && event.Start <= from && event.End >= to+faultSlack

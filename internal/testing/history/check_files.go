@@ -254,7 +254,7 @@ func (c *checker) findShownEpoch(server int, event *Event) uint64 {
 }
 
 // checkFinalRead checks that a saved file survived. An error is undecided while an honest server,
-// which may hold the only copy, is absent from the last sweeps.
+// which may hold the only copy, is absent from the last polls.
 func (c *checker) checkFinalRead(event *Event, f *file) {
 	if event.Read.Outcome == OutcomeNotFound && event.Read.Version == 0 && f.isDeleted(len(f.writes)) {
 		// An unacknowledged deletion has taken effect, so only a read of the deleted version shows that it survived.
@@ -267,9 +267,9 @@ func (c *checker) checkFinalRead(event *Event, f *file) {
 		c.report.addCase(PromiseDurable)
 		return
 	}
-	lastSweepTime := c.statuses[len(c.statuses)-1].End
+	lastPollTime := c.statuses[len(c.statuses)-1].End
 	for server := range c.answers {
-		if last := c.findAnswer(server, lastSweepTime); c.isHonest(server, c.end) && (last == nil || lastSweepTime-last.End > c.getMaxGap()) {
+		if last := c.findAnswer(server, lastPollTime); c.isHonest(server, c.end) && (last == nil || lastPollTime-last.End > c.getMaxGap()) {
 			c.report.Verdicts[PromiseDurable].UndecidedCount++
 			return
 		}

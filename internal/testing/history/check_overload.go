@@ -12,7 +12,7 @@ const (
 )
 
 // checkOverload checks that a declared overload unverifies no honest server and starts no repair.
-// Only a declared fault is an excuse: a server that misses sweeps because it is busy gets none.
+// Only a declared fault is an excuse: a server that misses polls because it is busy gets none.
 func (c *checker) checkOverload() {
 	for _, overload := range c.events {
 		if overload.Fault != nil && overload.Fault.Kind == FaultOverload {

@@ -33,11 +33,11 @@ func (c *checker) checkRepairs() {
 		}
 		for first := 1; first < len(changes); first++ {
 			if changes[first].Holders.Count < minHolderCount && changes[first-1].Holders.Count >= minHolderCount {
-				c.checkShortage(changes, first)
+				c.checkLowHolderCount(changes, first)
 			}
 		}
 		if changes[0].Holders.Count < minHolderCount {
-			c.checkShortage(changes, 0)
+			c.checkLowHolderCount(changes, 0)
 		}
 	}
 }
@@ -73,8 +73,8 @@ func showsRepair(changes []*Event, index int) bool {
 		})
 }
 
-// checkShortage judges the run of counts below minHolderCount that starts at changes[first].
-func (c *checker) checkShortage(changes []*Event, first int) {
+// checkLowHolderCount judges the run of counts below minHolderCount that starts at changes[first].
+func (c *checker) checkLowHolderCount(changes []*Event, first int) {
 	drop, last := changes[first], first
 	for last+1 < len(changes) && changes[last+1].Holders.Count < minHolderCount {
 		last++

@@ -4,7 +4,7 @@ import "testing"
 
 const refusedConnectionError = "dial tcp 127.0.0.1:80: connect: connection refused"
 
-// Server 1 is stopping from 500 s to 502 s, and its answers to the sweeps have times up to the end of that.
+// Server 1 is stopping from 500 s to 502 s, and its answers to the polls have times up to the end of that.
 func TestOnlyARefusalIsPermittedDuringAStop(t *testing.T) {
 	prefixDigest := ComputeDigest(GenerateContent("d/a", 1, 1))
 	for _, test := range []struct {

@@ -66,7 +66,7 @@ func delayExclusion(untilSeconds int) func(*fixture) {
 func addFlooder(from, to int) func(*fixture) {
 	return func(f *fixture) {
 		f.addFault(FaultCheat, "flood", 400, fixtureSeconds, offlineServer)
-		f.setState(from, to, offlineServer, StateMisconduct)
+		f.setState(from, to, offlineServer, StateProtocolViolation)
 	}
 }
 
@@ -108,7 +108,7 @@ var doctoredHistories = []struct {
 	{"saved bytes lost", PromiseDurable, func(f *fixture) {
 		f.addEvent(fixtureSeconds+1, Event{Read: &Read{Client: "0", Path: "d/a", Outcome: OutcomeError, IsFinal: true}})
 	}},
-	{"honest server failed for its conduct", PromiseConduct, func(f *fixture) { f.setState(500, 502, 4, StateMisconduct) }},
+	{"honest server failed for its conduct", PromiseConduct, func(f *fixture) { f.setState(500, 502, 4, StateProtocolViolation) }},
 	{"cheat never detected", PromiseCheats, addFlooder(0, 0)},
 	{"cheat detected late", PromiseCheats, addFlooder(540, fixtureSeconds)},
 	{"cheat verified again", PromiseCheats, addFlooder(410, fixtureSeconds-17)},

@@ -87,7 +87,7 @@ func (f *fixture) deleteEvents(isSelected func(Event) bool) {
 }
 
 func newFixture() *fixture {
-	f := &fixture{Record{Header: Header{Format: Format, ArchiveID: "archive", Acceleration: 10, SweepInterval: second}}}
+	f := &fixture{Record{Header: Header{Format: Format, ArchiveID: "archive", Acceleration: 10, PollInterval: second}}}
 	for index := range 9 {
 		f.Header.Servers = append(f.Header.Servers, Server{Name: fmt.Sprint("s", index), Operator: fmt.Sprint("o", index%7), IsVoter: index < 7})
 	}

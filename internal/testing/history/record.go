@@ -30,8 +30,8 @@ type Header struct {
 	ArchiveID string   `json:"archive_id"`
 	Servers   []Server `json:"servers"`
 	// Acceleration divides the intervals of the default policy. It is at least 1.
-	Acceleration  int    `json:"acceleration"`
-	SweepInterval Millis `json:"sweep_interval_ms"`
+	Acceleration int    `json:"acceleration"`
+	PollInterval Millis `json:"sweep_interval_ms"`
 	// HasExternalFaults is set if faults may be absent from the record.
 	HasExternalFaults bool `json:"external_faults"`
 }
@@ -145,7 +145,7 @@ type Listing struct {
 	Digests map[string]string `json:"digests"`
 }
 
-// Status is the answer of /v1/status that each of Servers gave in one sweep of the whole mesh.
+// Status is the answer of /v1/status that each of Servers gave in one poll of the whole mesh.
 type Status struct {
 	Servers       []int  `json:"servers"`
 	Epoch         uint64 `json:"epoch"`
@@ -167,12 +167,12 @@ type Epoch struct {
 
 // The letters of [View.States].
 const (
-	StateVerified    = 'v'
-	StateUnverified  = 'u'
-	StateFailedAudit = 'f' // Unverified because an audit failed.
-	StateMisconduct  = 'c' // Unverified for misconduct, withholding or false verdicts.
-	StateExcluded    = 'x'
-	StateRemoved     = 'r'
+	StateVerified          = 'v'
+	StateUnverified        = 'u'
+	StateFailedAudit       = 'f' // Unverified because an audit failed.
+	StateProtocolViolation = 'c' // Unverified for misconduct, withholding or false verdicts.
+	StateExcluded          = 'x'
+	StateRemoved           = 'r'
 )
 
 // View is an observer's answer of /v1/servers.

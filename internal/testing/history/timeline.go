@@ -126,7 +126,7 @@ func (t *timeline) addAnswer(server int, event *Event) {
 }
 
 // getMaxGap returns the longest silence of a server that counts as reachable.
-func (t *timeline) getMaxGap() Millis { return 2*t.header.SweepInterval + 5*second }
+func (t *timeline) getMaxGap() Millis { return 2*t.header.PollInterval + 5*second }
 
 // scaleInterval converts an interval of the default policy to the recorded archive's.
 func (t *timeline) scaleInterval(interval Millis) Millis {
@@ -209,7 +209,7 @@ func (t *timeline) addDetectionDelay(time Millis) Millis {
 	return time
 }
 
-// findRestartedServers returns up to two servers that may have restarted between two sweeps of the
+// findRestartedServers returns up to two servers that may have restarted between two polls of the
 // interval: under external faults, they seemed to be up and refused a plain read as if they had.
 func (t *timeline) findRestartedServers(from, to Millis) (servers []int) {
 	index := sort.Search(len(t.refusals), func(index int) bool { return t.refusals[index].End >= from })

@@ -51,7 +51,7 @@ func TestSoleVoterRestoredBetweenTwoProposalsResumes(t *testing.T) {
 	}
 }
 
-func TestSoleVoterAdoptsTheLockOfMoreWitnesses(t *testing.T) {
+func TestSoleVoterAcceptsTheLockOfMoreWitnesses(t *testing.T) {
 	s, voter, witnesses := newWitnessScript(t, 3)
 	backup, first := voter.disk, witnesses[0]
 	s.setDropFilter(func(from, to *process, _ *epoch.Message) bool { return from != voter || to != first })

@@ -23,7 +23,7 @@ const (
 	connectionSoftLimit = 10_000
 	// An idle connection is closed after between one and two of these intervals,
 	// which is before the mirror closes it.
-	idleSweepInterval = 45 * time.Second
+	idleEvictionInterval = 45 * time.Second
 )
 
 // openConnectionCount counts the connections of the process, idle or not.
@@ -38,11 +38,11 @@ type connectionPool struct {
 	findProxy    func(*http.Request) (*url.URL, error)
 	guard        *dialguard.Guard
 
-	mutex      sync.Mutex
-	endpoints  map[string]*endpoint
-	idle       map[*endpoint][]*connection
-	idleCount  int
-	sweepTimer *time.Timer
+	mutex         sync.Mutex
+	endpoints     map[string]*endpoint
+	idle          map[*endpoint][]*connection
+	idleCount     int
+	evictionTimer *time.Timer
 }
 
 func newConnectionPool(options Options) *connectionPool {
@@ -122,8 +122,8 @@ func (p *connectionPool) putIdle(c *connection) {
 		} else {
 			closed = removeOldestConnection(p.idle)
 		}
-		if p.sweepTimer == nil {
-			p.sweepTimer = time.AfterFunc(idleSweepInterval, func() { p.closeIdle(idleSweepInterval) })
+		if p.evictionTimer == nil {
+			p.evictionTimer = time.AfterFunc(idleEvictionInterval, func() { p.closeIdle(idleEvictionInterval) })
 		}
 	}
 	p.mutex.Unlock()
@@ -160,10 +160,10 @@ func (p *connectionPool) closeIdle(minIdleTime time.Duration) {
 	}
 	p.idleCount -= len(expired)
 	if p.idleCount > 0 {
-		p.sweepTimer.Reset(idleSweepInterval)
-	} else if p.sweepTimer != nil {
-		p.sweepTimer.Stop()
-		p.sweepTimer = nil
+		p.evictionTimer.Reset(idleEvictionInterval)
+	} else if p.evictionTimer != nil {
+		p.evictionTimer.Stop()
+		p.evictionTimer = nil
 	}
 	p.mutex.Unlock()
 	for _, c := range expired {

@@ -31,7 +31,7 @@ func (s *server) isHealthy(now time.Time) bool {
 
 // isOverdue reports whether source may be found down soon. Other jobs then avoid it, instead of each waiting for its own timeout.
 func isOverdue(now time.Time, source *server) bool {
-	return source.overdueAt.After(source.respondedAt) && now.Sub(source.overdueAt) < minSilenceTime
+	return source.overdueAt.After(source.respondedAt) && now.Sub(source.overdueAt) < minUnresponsiveTime
 }
 
 // markDown stops requests to the server until a response or a probe shows that it is back.
@@ -106,7 +106,7 @@ func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, i
 		return probes
 	}
 	target.isProbing, target.probedAt = true, now
-	timeout := max(minProbeTimeout, silenceFactor*s.computeResponseTimeout(target, true))
+	timeout := max(minProbeTimeout, unresponsiveFactor*s.computeResponseTimeout(target, true))
 	return append(probes, Probe{
 		URL: target.url, Timeout: min(timeout, s.config.StallTimeout), NeedsConnection: target.isDown() || len(target.idle) == 0,
 		server: target, windowBytes: s.initialWindowBytes,

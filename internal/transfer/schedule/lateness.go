@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-// A server is silent when it has sent nothing for silenceFactor response timeouts, and at least
-// for minSilenceTime. A request beside a silent one wastes no bytes.
+// A server is silent when it has sent nothing for unresponsiveFactor response timeouts, and at least
+// for minUnresponsiveTime. A request beside a silent one wastes no bytes.
 const (
-	silenceFactor  = 4
-	minSilenceTime = time.Second
+	unresponsiveFactor  = 4
+	minUnresponsiveTime = time.Second
 	// maxUncheckedTime bounds how long a server's own slow prediction keeps its response from being compared with other servers.
 	maxUncheckedTime = 8 * time.Second
 	// A real TCP window may be windowErrorFactor times smaller than the predicted one.
@@ -32,7 +32,7 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 		outlook.respondingCount++
 		deadline = a.computeTransferDeadline(now)
 	}
-	if due := maxTime(deadline, minTime(s.starvedUntil, deadline.Add(silenceFactor*maxTimerLag))); !now.Before(due) {
+	if due := maxTime(deadline, minTime(s.starvedUntil, deadline.Add(unresponsiveFactor*maxTimerLag))); !now.Before(due) {
 		a.recordLateness(now)
 		if !a.hasResponse() && !a.server.respondedAt.After(a.sentAt) {
 			a.server.overdueAt = now
@@ -83,7 +83,7 @@ func (a *Attempt) isSilent(now, deadline time.Time) bool {
 		return true
 	}
 	timeout := s.computeResponseTimeout(a.server, a.needsConnection)
-	isOverdue := now.Sub(deadline) >= max(minSilenceTime, silenceFactor*timeout)-timeout
+	isOverdue := now.Sub(deadline) >= max(minUnresponsiveTime, unresponsiveFactor*timeout)-timeout
 	return isOverdue && (!a.hasResponse() || a.measureOwnRate(now)*timeout.Seconds() < requestBytes)
 }
 

@@ -155,7 +155,7 @@ func (j *Job) handleNoCandidate(now time.Time, outlook *forecast, step *Step) {
 	case mayLocate && j.stage == Listed:
 		j.advanceStage(now, step)
 	case mayLocate && j.stage == Located && !j.isLookup():
-		isSilent := outlook.silentCount == len(j.running) && now.Sub(j.locatingSince) >= minSilenceTime/2
+		isSilent := outlook.silentCount == len(j.running) && now.Sub(j.locatingSince) >= minUnresponsiveTime/2
 		if isSilent || len(j.running)+j.locatingCount == 0 {
 			j.joinSearch(now, step)
 		}

@@ -30,7 +30,7 @@ func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration 
 		total += j.predictFetchTime(now, source) + source.predictDelayOfOthers(now, j.countRemainingBytes())
 	}
 	if isOverdue(now, source) {
-		total += minSilenceTime
+		total += minUnresponsiveTime
 	}
 	total += j.predictRequestTime(now, source, windowBytes)
 	return time.Duration(float64(total) * (1 + tieBreakShare*s.config.Random.Float64()))

@@ -76,7 +76,7 @@ func TestSearchReachesTheLastOfFortySilentServersWithinTenSeconds(t *testing.T) 
 	f, servers := newFixture(), newMirrors("eu", 40)
 	last := servers[len(servers)-1]
 	f.measure(testRoundTrip, last)
-	f.budget.balance = -1 << 40 // Each batch then waits for minSilenceTime.
+	f.budget.balance = -1 << 40 // Each batch then waits for minUnresponsiveTime.
 	job, _ := f.startJob(Task{Object: content.ID{2}, ByteCount: 1, Waits: true, CanLocate: true}, servers[:holderCount])
 	duration := f.pollUntil(job, func(step Step) bool {
 		if mirrors, isLocating := map[Stage][]Mirror{Located: servers[:holderCount], Searched: servers}[step.Locate]; isLocating {

@@ -17,8 +17,8 @@ import (
 const (
 	// pollInterval is the time without a write after which a holder is asked how much it has read.
 	pollInterval = time.Second
-	// Other holders depend on a transfer of a relayed batch, so it is stalled after silenceTimeout without progress or an answer.
-	silenceTimeout = 2500 * time.Millisecond
+	// Other holders depend on a transfer of a relayed batch, so it is stalled after unresponsiveTimeout without progress or an answer.
+	unresponsiveTimeout = 2500 * time.Millisecond
 )
 
 func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, reportStall func(), cancel context.CancelCauseFunc) {
@@ -40,7 +40,7 @@ func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, re
 			progressTime, progressByteCount = time.Now(), byteCount
 		}
 		idleTime, silentTime := t.batch.Link.MeasureIdleTime(progressTime), t.batch.Link.MeasureIdleTime(getLatest(progressTime, *cmp.Or(t.aliveTime.Load(), &startTime)))
-		if t.batch.isRelayed && t.batch.FetchProgress != nil && silentTime > silenceTimeout && !t.isSilent.Swap(true) {
+		if t.batch.isRelayed && t.batch.FetchProgress != nil && silentTime > unresponsiveTimeout && !t.isSilent.Swap(true) {
 			t.batch.Link.loads.recordOutcome(t.mirror.ID, true)
 			reportStall()
 		}

@@ -91,7 +91,7 @@ func (o *observer) pollServers(ctx context.Context) bool {
 		case slices.Contains(failedAuditCauses, server.Cause):
 			states[index], view.Causes[index] = history.StateFailedAudit, server.Cause
 		case slices.Contains(conductCauses, server.Cause):
-			states[index] = history.StateMisconduct
+			states[index] = history.StateProtocolViolation
 		default:
 			states[index] = history.StateUnverified
 		}

@@ -80,7 +80,7 @@ type recorder struct {
 	isCheat   []atomic.Bool
 	// hasFormat2 is set once a verified membership has that format.
 	hasFormat2 atomic.Bool
-	// newestEpoch and excludedCount are the highest values that a sweep has seen.
+	// newestEpoch and excludedCount are the highest values that a poll has seen.
 	newestEpoch, excludedCount atomic.Int64
 
 	outputMutex sync.Mutex
@@ -126,11 +126,11 @@ func Run(ctx context.Context, network *testnet.Network, options Options, output 
 		defer closeClient(reader)
 		r.readers = append(r.readers, reader)
 	}
-	// A sweep of a large mesh is limited to 200 requests a second.
-	sweepInterval := max(minSweepInterval, time.Duration(len(state.Servers))*5*time.Millisecond)
+	// A poll of a large mesh is limited to 200 requests a second.
+	pollInterval := max(minStatusInterval, time.Duration(len(state.Servers))*5*time.Millisecond)
 	r.emit(history.Header{
 		Format: history.Format, ArchiveID: r.readers[0].ArchiveID().String(), Servers: ListServers(state),
-		Acceleration: max(1, state.Topology.Acceleration), SweepInterval: history.Millis(sweepInterval.Milliseconds()),
+		Acceleration: max(1, state.Topology.Acceleration), PollInterval: history.Millis(pollInterval.Milliseconds()),
 		HasExternalFaults: options.HasExternalFaults || slices.ContainsFunc(state.Servers, func(server testnet.Server) bool { return server.Remote }),
 	})
 	for index, server := range state.Servers {
@@ -149,14 +149,14 @@ func Run(ctx context.Context, network *testnet.Network, options Options, output 
 		group.Go(func() { redirectsErr = r.runRedirects(ctx) })
 	}
 	group.Go(func() { faultsErr = r.watchFaults(ctx, network.Directory()) })
-	group.Go(func() { r.runSweeps(ctx, sweepInterval) })
+	group.Go(func() { r.runStatusPolls(ctx, pollInterval) })
 	observers := slices.DeleteFunc(random.Perm(len(state.Servers)), func(server int) bool { return r.isCheat[server].Load() || state.Servers[server].Sybil })
 	observerCount := min(len(observers), options.ObserverCount)
 	for position := range observerCount {
 		group.Go(func() {
 			// Another server replaces an observer that becomes a cheat.
 			for index := position; index < len(observers); index += observerCount {
-				r.runObserver(ctx, observers[index], position, observerCount, max(time.Second, sweepInterval/2))
+				r.runObserver(ctx, observers[index], position, observerCount, max(time.Second, pollInterval/2))
 			}
 		})
 	}

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	minSweepInterval = 500 * time.Millisecond
-	// burstSweepCount sweeps follow each new exclusion a second apart at most, to time its propagation.
-	burstSweepCount = 3
+	minStatusInterval = 500 * time.Millisecond
+	// burstPollCount polls follow each new exclusion a second apart at most, to time its propagation.
+	burstPollCount = 3
 )
 
 // epochAnswer and statusAnswer hold the documented fields of /v1/epochs/N and /v1/status.
@@ -42,29 +42,29 @@ type statusAnswer struct {
 	} `json:"repair"`
 }
 
-// runSweeps polls the status of every server, and one past epoch, until ctx ends.
-func (r *recorder) runSweeps(ctx context.Context, interval time.Duration) {
+// runStatusPolls polls the status of every server, and one past epoch, until ctx ends.
+func (r *recorder) runStatusPolls(ctx context.Context, interval time.Duration) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	isPolling, random := make([]atomic.Bool, len(r.state.Servers)), r.newRandom(1)
-	var sweepTime time.Time
+	var lastPollTime time.Time
 	var excludedCount int64
-	for burstCount := 0; ctx.Err() == nil; _ = testnet.Sleep(ctx, minSweepInterval) {
+	for burstCount := 0; ctx.Err() == nil; _ = testnet.Sleep(ctx, minStatusInterval) {
 		if count := r.excludedCount.Load(); count > excludedCount {
-			excludedCount, burstCount = count, burstSweepCount
+			excludedCount, burstCount = count, burstPollCount
 		}
-		if elapsed := time.Since(sweepTime); elapsed >= interval || (burstCount > 0 && elapsed >= time.Second) {
-			sweepTime, burstCount = time.Now(), max(0, burstCount-1)
-			group.Go(func() { r.sweepServers(ctx, isPolling) })
+		if elapsed := time.Since(lastPollTime); elapsed >= interval || (burstCount > 0 && elapsed >= time.Second) {
+			lastPollTime, burstCount = time.Now(), max(0, burstCount-1)
+			group.Go(func() { r.pollStatuses(ctx, isPolling) })
 		}
 		server := r.selectHonestServer(random)
 		group.Go(func() { r.pollEpoch(ctx, server) })
 	}
 }
 
-// sweepServers records one event for each group of equal answers that arrived at about one time.
-// It skips a server that has not answered the previous sweep yet.
-func (r *recorder) sweepServers(ctx context.Context, isPolling []atomic.Bool) {
+// pollStatuses records one event for each group of equal answers that arrived at about one time.
+// It skips a server that has not answered the previous poll yet.
+func (r *recorder) pollStatuses(ctx context.Context, isPolling []atomic.Bool) {
 	const groupMillis = 250
 	var group sync.WaitGroup
 	var mutex sync.Mutex
