@@ -201,20 +201,11 @@ func (f *fixture) countStored(objects []content.Object) (count int) {
 
 func (f *fixture) waitUntilStored(objects []content.Object) {
 	f.t.Helper()
-	f.waitUntil("the objects are stored and claimed", func() bool {
+	require.WaitUntil(f.t, time.Minute, "the objects are stored and claimed", func() bool {
 		inventory, epoch := f.holdings.Inventory(), f.ledger.Current().Header.Epoch
 		return !slices.ContainsFunc(objects, func(object content.Object) bool { return !inventory.Covers(object.ID, epoch, testShardBits) })
 	})
 	if actual := f.countStored(objects); actual != len(objects) {
 		f.t.Fatalf("%d of %d claimed objects are stored", actual, len(objects))
-	}
-}
-
-func (f *fixture) waitUntil(description string, condition func() bool) {
-	f.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatalf("timeout waiting until %s", description)
-		}
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -18,7 +20,7 @@ func TestFilesOfALaggingSoleHolderAreCopiedAndClaimed(t *testing.T) {
 	olderEpoch, ranking := f.ledger.Current().Header.Epoch, f.table.RankFirst(shard, 7)
 	f.edit(func() { f.epochs[int(ranking[0])] = olderEpoch })
 	older, newer := slices.DeleteFunc(older, isInOtherShard), slices.DeleteFunc(f.publish(100), isInOtherShard)
-	f.waitUntil("the new files are due", func() bool { return f.Status().FilesByHolderCount[6] > 0 })
+	require.WaitUntil(f.t, time.Minute, "the new files are due", func() bool { return f.Status().FilesByHolderCount[6] > 0 })
 	f.edit(func() {
 		f.beforeRead = func(ctx context.Context, request download.Request) error {
 			if slices.Contains(newer, request.Object) {

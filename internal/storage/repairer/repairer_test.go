@@ -15,6 +15,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -36,7 +37,7 @@ func TestRoutineRepairLeavesAFileToItsRunningUpload(t *testing.T) {
 	uploading := []content.Object{content.DescribeBytes(data)}
 	endUpload := f.receiver.Offers.AddOffer(uploading)
 	objects := f.publish(60, data)
-	f.waitUntil("the other files are stored", func() bool { return f.countStored(objects) >= 60 })
+	require.WaitUntil(f.t, time.Minute, "the other files are stored", func() bool { return f.countStored(objects) >= 60 })
 	if actual := f.countStored(uploading); actual != 0 {
 		t.Errorf("storedCount=%d during the upload, expected 0", actual)
 	}
@@ -57,8 +58,8 @@ func TestUnavailableFileDoesNotBlockOthersAndIsRetried(t *testing.T) {
 		}
 	})
 	objects := f.publish(60, lostData)
-	f.waitUntil("the other files are stored", func() bool { return f.countStored(objects) == 60 })
-	f.waitUntil("the failure is counted", func() bool { return testutil.ToFloat64(f.metrics.failedShards) > 0 })
+	require.WaitUntil(f.t, time.Minute, "the other files are stored", func() bool { return f.countStored(objects) == 60 })
+	require.WaitUntil(f.t, time.Minute, "the failure is counted", func() bool { return testutil.ToFloat64(f.metrics.failedShards) > 0 })
 	f.edit(func() { f.beforeRead = nil })
 	f.waitUntilStored(objects)
 }
@@ -93,7 +94,7 @@ func TestEmergencyCopyIsReportedAndReleasedOnlyAfterTheHoldersReturn(t *testing.
 		}
 	})
 	<-f.Changes()
-	f.waitUntil("the status shows files at risk and a repair", func() bool { return f.Status().AtRiskFileCount >= int64(len(surplus)) && len(f.Repairs()) > 0 })
+	require.WaitUntil(f.t, time.Minute, "the status shows files at risk and a repair", func() bool { return f.Status().AtRiskFileCount >= int64(len(surplus)) && len(f.Repairs()) > 0 })
 	for _, progress := range f.Repairs() {
 		for _, object := range surplus {
 			if progress.Shard == shard && binary.BigEndian.Uint64(object.ID[:]) < progress.Cursor {
@@ -112,7 +113,7 @@ func TestEmergencyCopyIsReportedAndReleasedOnlyAfterTheHoldersReturn(t *testing.
 		t.Fatal("a copy was retracted or deleted while it was needed")
 	}
 	f.edit(func() { clear(f.failed) })
-	f.waitUntil("the surplus is deleted", func() bool { return f.countStored(surplus) == 0 })
+	require.WaitUntil(f.t, time.Minute, "the surplus is deleted", func() bool { return f.countStored(surplus) == 0 })
 	if f.countStored(assigned) != len(assigned) {
 		t.Error("an assigned file was deleted")
 	}
@@ -136,7 +137,7 @@ func TestShutdownInterruptsAStalledSource(t *testing.T) {
 	f.queue.mutex.Unlock()
 	f.publish(400, bytes.Repeat([]byte{1}, maxPrefetchedBytes+1))
 	const shardCount = 1 << testShardBits
-	f.waitUntil("every shard is due", func() bool {
+	require.WaitUntil(f.t, time.Minute, "every shard is due", func() bool {
 		f.queue.mutex.Lock()
 		defer f.queue.mutex.Unlock()
 		if len(f.queue.ordinary.waiting) == shardCount {
@@ -144,7 +145,7 @@ func TestShutdownInterruptsAStalledSource(t *testing.T) {
 		}
 		return f.queue.maxJobCount > 0
 	})
-	f.waitUntil("a read of each shard is waiting", func() bool { return readCount.Load() >= shardCount })
+	require.WaitUntil(f.t, time.Minute, "a read of each shard is waiting", func() bool { return readCount.Load() >= shardCount })
 	if actual := readCount.Load(); actual > shardCount {
 		t.Errorf("%d concurrent reads, expected one for each of %d shards", actual, shardCount)
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -53,7 +54,7 @@ func TestCursorStaysBelowAnOversizedFile(t *testing.T) {
 	t.Parallel()
 	f := newFixtureWithQuota(t, 7, 2<<20)
 	large := f.publish(0, make([]byte, 3<<20))[0]
-	f.waitUntil("the shard is oversized", func() bool { return f.holdings.ShardFlags().Oversized.Contains(f.getShard(large)) })
+	require.WaitUntil(f.t, time.Minute, "the shard is oversized", func() bool { return f.holdings.ShardFlags().Oversized.Contains(f.getShard(large)) })
 	var later []byte
 	for index := uint64(0); later == nil; index++ {
 		data := binary.BigEndian.AppendUint64(nil, index)
@@ -159,7 +160,7 @@ func TestDrainingServerFetchesOnlyTheFilesThatItHasLost(t *testing.T) {
 	require.NoError(t, f.holdings.SetDraining(true))
 	added := f.publishInShard(0, 200)
 	f.deleteObjects(lost[0])
-	f.waitUntil("the lost file is stored", func() bool { return f.countStored(lost) == 1 })
+	require.WaitUntil(f.t, time.Minute, "the lost file is stored", func() bool { return f.countStored(lost) == 1 })
 	if actual := f.countStored(added); actual != 0 {
 		t.Errorf("the draining server stores %d new files, expected none", actual)
 	}
@@ -175,10 +176,10 @@ func TestDrainingServerFetchesEveryQuarantinedFile(t *testing.T) {
 		f.beforeRead = func(context.Context, download.Request) error { return download.ErrUnavailable }
 	})
 	err := errors.Join(f.holdings.SetDraining(true), f.zeroObjects(objects))
-	f.waitUntil("no shard is assigned", func() bool { return len(f.holdings.SurplusShards()) > 0 })
+	require.WaitUntil(f.t, time.Minute, "no shard is assigned", func() bool { return len(f.holdings.SurplusShards()) > 0 })
 	require.NoError(t, errors.Join(err, f.holdings.Scrub(t.Context())))
 	f.edit(func() { f.beforeRead = nil })
-	f.waitUntil("the files are stored", func() bool { return f.countStored(objects) == len(objects) })
+	require.WaitUntil(f.t, time.Minute, "the files are stored", func() bool { return f.countStored(objects) == len(objects) })
 }
 
 func (f *fixture) zeroObjects(objects []content.Object) (err error) {
@@ -198,20 +199,20 @@ func TestFullServerFetchesEveryQuarantinedFile(t *testing.T) {
 	open := func(object content.Object) (io.ReadCloser, error) {
 		return io.NopCloser(bytes.NewReader(f.contents[object.ID])), nil
 	}
-	f.waitUntil("the files are stored", func() bool {
+	require.WaitUntil(f.t, time.Minute, "the files are stored", func() bool {
 		_ = f.holdings.Store(t.Context(), slices.Values(slices.DeleteFunc(slices.Clone(objects), func(object content.Object) bool {
 			return f.countStored([]content.Object{object}) == 1
 		})), open) // A concurrent repair may have reserved the space.
 		return f.countStored(objects) == fileCount
 	})
 	f.waitUntilStored(objects)
-	f.waitUntil("the server is full", f.holdings.IsFull)
+	require.WaitUntil(f.t, time.Minute, "the server is full", f.holdings.IsFull)
 	f.edit(func() {
 		f.beforeRead = func(context.Context, download.Request) error { return download.ErrUnavailable }
 	})
 	require.NoError(t, errors.Join(f.zeroObjects(objects), f.holdings.Scrub(t.Context())))
 	f.edit(func() { f.beforeRead = nil })
-	f.waitUntil("the files are stored again", func() bool { return f.countStored(objects) == fileCount })
+	require.WaitUntil(f.t, time.Minute, "the files are stored again", func() bool { return f.countStored(objects) == fileCount })
 }
 
 // adoptingHoldings is in its first walk, and claims nothing.

@@ -14,7 +14,6 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -182,16 +181,6 @@ func OpenStore(t testing.TB, directory string) *objectstore.Store {
 func StoreData(t testing.TB, store *objectstore.Store, data []byte) {
 	batch := store.NewBatch()
 	require.NoError(t, errors.Join(batch.Add(content.DescribeBytes(data), bytes.NewReader(data)), batch.Commit(nil)))
-}
-
-// WaitUntil fails the test unless isDone holds within a minute.
-func WaitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }
 
 // ListCacheFiles returns the files of the cached pieces.

@@ -154,7 +154,7 @@ func TestCacheYieldsItsSpaceToASpilledResponse(t *testing.T) {
 			return err
 		})
 		require.NoError(t, err)
-		gatewaytest.WaitUntil(t, "the piece is cached", func() bool { return pieces.Contains(object, offset) })
+		require.WaitUntil(t, time.Minute, "the piece is cached", func() bool { return pieces.Contains(object, offset) })
 		reader.Close()
 	}
 	server.StartStalledReader(protocol.ChainRoute, http.StatusOK)

@@ -63,7 +63,7 @@ func startStalledServer(t *testing.T) (server *gatewaytest.Server, stalledTarget
 			_ = response.Body.Close()
 		}
 	}()
-	gatewaytest.WaitUntil(t, "a refusal", func() bool {
+	require.WaitUntil(t, time.Minute, "a refusal", func() bool {
 		response, err := (&http.Client{Timeout: 100 * time.Millisecond}).Get(server.URL + target + "&wait=20")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable
 	})

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 )
 
@@ -86,9 +85,10 @@ func Summarize(records []Record, timeoutMicroseconds int64) Summary {
 	}
 	slices.Sort(latencies)
 	slices.Sort(startDelays)
-	summary.P50, summary.P99 = selectPercentile(latencies, 0.5), selectPercentile(latencies, 0.99)
-	summary.P999, summary.Max = selectPercentile(latencies, 0.999), selectPercentile(latencies, 1)
-	summary.StartDelayP99 = selectPercentile(startDelays, 0.99)
+	selectMilliseconds := func(sorted []int64, permille int) float64 { return float64(SelectPercentile(sorted, permille)) / 1000 }
+	summary.P50, summary.P99 = selectMilliseconds(latencies, 500), selectMilliseconds(latencies, 990)
+	summary.P999, summary.Max = selectMilliseconds(latencies, 999), selectMilliseconds(latencies, 1000)
+	summary.StartDelayP99 = selectMilliseconds(startDelays, 990)
 	return summary
 }
 
@@ -96,7 +96,7 @@ func (s Summary) String() string {
 	return fmt.Sprintf("count=%d failed=%d p50=%.2fms p99=%.2fms p99.9=%.2fms max=%.1fms", s.Count, s.FailureCount, s.P50, s.P99, s.P999, s.Max)
 }
 
-// selectPercentile returns milliseconds.
-func selectPercentile(sortedMicroseconds []int64, fraction float64) float64 {
-	return float64(sortedMicroseconds[int(math.Ceil(fraction*float64(len(sortedMicroseconds))))-1]) / 1000
+// SelectPercentile returns the nearest-rank percentile of sorted, which is not empty. permille is from 1 to 1000.
+func SelectPercentile[T any](sorted []T, permille int) T {
+	return sorted[(permille*len(sorted)-1)/1000]
 }

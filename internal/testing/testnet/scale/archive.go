@@ -7,13 +7,13 @@ package scale
 import (
 	"context"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 )
 
 const (
@@ -54,12 +54,6 @@ func (a Archive) drawIndex(random *rand.Rand) int {
 	return min(rank, a.FileCount-1) * scatteringPrime % a.FileCount
 }
 
-func newSourceFile(file dataset.File) client.SourceFile {
-	return client.SourceFile{Path: file.Path, Size: file.Size, Open: func() (io.ReadCloser, error) {
-		return io.NopCloser(file.NewReader(0, file.Size)), nil
-	}}
-}
-
 // PopulateResult describes one publisher's part.
 type PopulateResult struct {
 	// FileCount and ByteCount total the files that were not yet in the archive.
@@ -77,7 +71,7 @@ func (r PopulateResult) String() string {
 func (a Archive) Populate(ctx context.Context, publisher *client.Publisher, part, partCount int, options client.PublishOptions) (PopulateResult, error) {
 	var files []client.SourceFile
 	for index := a.FileCount * part / partCount; index < a.FileCount*(part+1)/partCount; index++ {
-		files = append(files, newSourceFile(a.DescribeFile(index)))
+		files = append(files, load.NewSourceFile(a.DescribeFile(index)))
 	}
 	startTime := time.Now()
 	published, err := publisher.Publish(ctx, files, options)

@@ -102,7 +102,5 @@ func (w Workload) Run(ctx context.Context) (*Report, error) {
 }
 
 func (w Workload) saveFile(ctx context.Context, request load.Request, _ io.Writer) (string, error) {
-	file := newSourceFile(dataset.File{Seed: w.Archive.Seed, Path: request.Reference, Size: savedFileBytes})
-	_, err := w.Publisher.Publish(ctx, []client.SourceFile{file}, client.PublishOptions{})
-	return "", err
+	return "", load.SaveFile(ctx, w.Publisher, dataset.File{Seed: w.Archive.Seed, Path: request.Reference, Size: savedFileBytes})
 }

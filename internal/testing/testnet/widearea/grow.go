@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 )
 
 // filesPerPublish spreads the files of a grown archive over several publishes and epochs.
@@ -50,7 +51,7 @@ func (m *Mesh) publishFiles(ctx context.Context) (err error) {
 	for batch := range slices.Chunk(files, filesPerPublish) {
 		var sources []client.SourceFile
 		for _, file := range batch {
-			sources = append(sources, newSourceFile(file))
+			sources = append(sources, load.NewSourceFile(file))
 		}
 		if _, err := publisher.Publish(ctx, sources, client.PublishOptions{}); err != nil {
 			return fmt.Errorf("publish %d files from path=%s: %w", len(sources), batch[0].Path, err)

@@ -64,7 +64,7 @@ func (r *run) replaySaves(ctx context.Context) ([]sample, error) {
 	}
 	publisher := r.newPublisher(archiveClient)
 	samples := r.replayRequests(ctx, 0, saves, func(ctx context.Context, _ int, save request) (string, error) {
-		return "", saveFile(ctx, publisher, save.file)
+		return "", load.SaveFile(ctx, publisher, save.file)
 	})
 	return samples, archiveClient.Close()
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 )
 
 const (
@@ -143,7 +144,7 @@ func (s sampleSet) computePercentiles(measure func(*sample) time.Duration) (p50,
 		values[index] = measure(next)
 	}
 	slices.Sort(values)
-	return values[(len(s)-1)/2], values[(99*len(s)-1)/100]
+	return load.SelectPercentile(values, 500), load.SelectPercentile(values, 990)
 }
 
 func (s sampleSet) countBytes() (total float64) {

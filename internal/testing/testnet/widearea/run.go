@@ -14,7 +14,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 )
 
 const (
@@ -187,22 +187,13 @@ func (r *run) prepareArchive(ctx context.Context) (err error) {
 	}
 	r.archive, err = client.LoadArchive(path)
 	if err == nil && r.IsCoordinator() && r.Event == eventCrowd {
-		err = saveFile(ctx, r.newPublisher(archiveClient), r.describeCrowdFile())
+		err = load.SaveFile(ctx, r.newPublisher(archiveClient), r.describeCrowdFile())
 	}
 	return err
 }
 
 func (m *Mesh) newPublisher(archiveClient *client.Client) *client.Publisher {
 	return archiveClient.NewPublisher(m.network.State().Topology.DeriveKey("publisher"))
-}
-
-func newSourceFile(file dataset.File) client.SourceFile {
-	return client.SourceFile{Path: file.Path, Size: file.Size, Open: file.Open}
-}
-
-func saveFile(ctx context.Context, publisher *client.Publisher, file dataset.File) error {
-	_, err := publisher.Publish(ctx, []client.SourceFile{newSourceFile(file)}, client.PublishOptions{})
-	return err
 }
 
 // measureLoad runs the reads, the saves and the faults, which last until every machine's reads have ended.
