@@ -60,9 +60,6 @@ func (v *SpanVerifier) checkNodes(node subtree, expected digest, proof []byte) (
 	return v.checkNodes(right, rightDigest, proof)
 }
 
-// Span returns the span that v covers.
-func (v *SpanVerifier) Span() Span { return v.span }
-
 // Verify checks that groups are the object's bytes from offset, which counts from the start of
 // the object. They are whole groups within the span; only the object's last group is shorter
 // than [GroupSize]. It does not allocate, and it is fastest on a short last group when groups

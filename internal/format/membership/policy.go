@@ -141,10 +141,5 @@ func (p Policy) ReceiptQuorum(operatorCount int) int {
 	return min(p.ReceiptCount, QuorumSize(operatorCount))
 }
 
-// AuditorTarget returns the number of auditors of a server. A sole operator audits itself.
-func (p Policy) AuditorTarget(operatorCount int) int {
-	return max(1, min(p.AuditorCount, operatorCount-1))
-}
-
 // QuorumSize returns floor(2*voterCount/3)+1.
 func QuorumSize(voterCount int) int { return 2*voterCount/3 + 1 }

@@ -14,15 +14,8 @@ type (
 	RepairReport    = report.Repair
 	ShardReport     = report.Shard
 	Freshness       = report.Freshness
-	Health          = report.Health
 	Incident        = report.Incident
 )
 
-// Their constants.
-const (
-	MaxReportedShardCount = report.MaxReportedShardCount
-	HealthUnknown         = report.HealthUnknown
-	HealthAtRisk          = report.HealthAtRisk
-	HealthBelowTarget     = report.HealthBelowTarget
-	HealthGood            = report.HealthGood
-)
+// MaxReportedShardCount is defined with them.
+const MaxReportedShardCount = report.MaxReportedShardCount
