@@ -148,6 +148,8 @@ func (h *Handler) refuseUnknownRoute(writer http.ResponseWriter, request *http.R
 	h.writeJSON(writer, unknownRoutePattern, nil, err)
 }
 
+var errStarting = newStatusError(http.StatusServiceUnavailable, "the server is starting, and has not yet caught up with its peers")
+
 // callIfReady refuses a request until the server has caught up, since an old or empty disk would
 // give old answers. Peers bootstrap from the identity, so that route answers at once.
 func (h *Handler) callIfReady(serve endpoint, request *http.Request) (any, error) {
@@ -155,7 +157,7 @@ func (h *Handler) callIfReady(serve endpoint, request *http.Request) (any, error
 	case <-h.config.Catchup.CaughtUp():
 	default:
 		if request.URL.Path != protocol.IdentityRoute {
-			return nil, newStatusError(http.StatusServiceUnavailable, "the server is starting, and has not yet caught up with its peers")
+			return nil, errStarting
 		}
 	}
 	return serve(request)
@@ -197,6 +199,9 @@ func (h *Handler) classifyError(pattern string, err error) (int, string) {
 func (h *Handler) handleCBOR(pattern string, serve endpoint) {
 	h.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		if value, err := h.callIfReady(serve, request); err != nil {
+			if !errors.Is(err, errStarting) { // The client may still read objects here.
+				writer.Header().Set(download.EpochHeader, strconv.FormatUint(h.config.Ledger.Current().Header.Epoch, 10))
+			}
 			status, text := h.classifyError(pattern, err)
 			h.writeResponse(writer, pattern, status, "text/plain; charset=utf-8", []byte(text+"\n"))
 		} else {

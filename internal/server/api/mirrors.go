@@ -34,8 +34,9 @@ func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trac
 	}
 }
 
-// listUnauditedShards returns the shards with few audited holders, as after a start of the whole mesh, by the assigned servers that
-// are verified or await an audit. Placement selects them, as in [Handler.FindMirrors], so no operator gains reads by its claims.
+// listUnauditedShards returns the shards with few audited holders, by the assigned servers that are verified or await an audit,
+// as after a start of the whole mesh, or that are offline and claim the shard: a reader may reach the other side of a partition.
+// Placement selects them, as in [Handler.FindMirrors], so no operator gains reads by its claims.
 func listUnauditedShards(snapshot *audit.Snapshot, policy membership.Policy) map[placement.ServerIndex][]uint32 {
 	holderCounts := make([]int32, policy.ShardCount())
 	for _, status := range snapshot.Servers {
@@ -52,7 +53,8 @@ func listUnauditedShards(snapshot *audit.Snapshot, policy membership.Policy) map
 			status := snapshot.Servers[index]
 			isRunning := status.State == audit.Verified || status.Cause == audit.CauseAwaitingAudit || status.Cause == audit.CauseNoAuditors
 			mayHold := !status.Full && !status.Draining || status.Claimed.Shards.Contains(shard)
-			if isRunning && mayHold && !status.Audited.Shards.Contains(shard) {
+			isOfflineHolder := status.Cause == audit.CauseOffline && status.Claimed.Shards.Contains(shard)
+			if isOfflineHolder || isRunning && mayHold && !status.Audited.Shards.Contains(shard) {
 				shards[index] = append(shards[index], shard)
 			}
 		}

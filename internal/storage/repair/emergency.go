@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 )
 
 // MinBytesPerSecond sets the deadline of a repair, whatever progress its server reports.
@@ -209,7 +208,7 @@ func (e *emergencyState) chooseRepairers(v *view, window shardWindow, holders []
 // isFirstCopyOverdue reports whether the shard has been below the threshold, without a new copy, for the grace period.
 // Work on other shards then no longer counts as a start, however large this one is.
 func (e *emergencyState) isFirstCopyOverdue(v *view) bool {
-	return e.holderCount < v.threshold && !e.hasNewCopy && v.Now.Sub(e.lostAt) > v.getReportDelay()+v.policy.ReceiptGracePeriod
+	return e.holderCount < v.threshold && !e.hasNewCopy && v.Now.Sub(e.lostAt) > v.reportDelay+v.policy.ReceiptGracePeriod
 }
 
 // appendCandidates appends the verified servers of window that are not draining: first regularCount
@@ -239,12 +238,7 @@ func (e *emergencyState) requiresEveryCopy(v *view) bool {
 
 // getStartTimeout returns the time in which a repairer must report that it has started.
 func (v *view) getStartTimeout() time.Duration {
-	return v.policy.RepairStartTimeout + v.getReportDelay()
-}
-
-// getReportDelay returns how long a repair may stay unreported.
-func (v *view) getReportDelay() time.Duration {
-	return attestation.ComputeReportDelay(v.Snapshot.Members, v.policy)
+	return v.policy.RepairStartTimeout + v.reportDelay
 }
 
 // isStalled reports whether server, chosen elapsed ago, did not start or did not finish in
@@ -255,5 +249,5 @@ func (v *view) isStalled(server *audit.ServerStatus, shard uint32, summary Shard
 	}
 	hasStarted := len(server.Repairs) > 0 || v.holdsAll(&server.Claimed, shard)
 	transferTime := time.Duration(min(summary.ByteCount/MinBytesPerSecond, 1<<30)) * time.Second
-	return !hasStarted || elapsed > v.getReportDelay()+v.policy.ReceiptGracePeriod+transferTime
+	return !hasStarted || elapsed > v.reportDelay+v.policy.ReceiptGracePeriod+transferTime
 }

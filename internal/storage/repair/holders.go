@@ -4,10 +4,12 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
@@ -91,14 +93,18 @@ func (v *view) appendHolders(holders []*audit.ServerStatus, window shardWindow, 
 	return holders, missingIDs
 }
 
-// hasTransientOutage reports whether a server of window claims an own copy of its shard, and has recently become
-// unverified by absent or late answers alone. Most such servers return, and then fetch the files that they have missed.
+// hasTransientOutage reports whether a server of window claims an own copy of its shard, and has a transient outage.
+// After its return it fetches the files that it has missed.
 func (v *view) hasTransientOutage(window shardWindow) bool {
 	return slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool {
 		server := v.servers[index]
-		return slices.Contains(transientCauses, server.Cause) && server.Claimed.Shards.Contains(window.shard) && hasOwnCopy(server, window.shard) &&
-			server.MeasureUnverified(v.Snapshot.Time, v.policy) < transientPassLifetimes*v.policy.PassLifetime
+		return IsOutageTransient(server, v.Snapshot.Time, v.policy) && server.Claimed.Shards.Contains(window.shard) && hasOwnCopy(server, window.shard)
 	})
+}
+
+// IsOutageTransient reports whether server has become unverified shortly before now, by absent or late answers alone. Most such servers return.
+func IsOutageTransient(server *audit.ServerStatus, now time.Time, policy *membership.Policy) bool {
+	return slices.Contains(transientCauses, server.Cause) && server.MeasureUnverified(now, policy) < transientPassLifetimes*policy.PassLifetime
 }
 
 // isAboveThreshold reports whether more than the threshold of the window's servers are audited holders

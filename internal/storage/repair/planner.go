@@ -21,6 +21,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
+// While no server's state changes, plans are planIntervalPerEmergency apart for each emergency, which is about
+// 700 times the cost of its check. At least plansPerReportDelay plans are made in a report delay.
+const (
+	planIntervalPerEmergency = 2 * time.Millisecond
+	plansPerReportDelay      = 4
+)
+
 // ShardSummary totals the live files of one shard.
 type ShardSummary struct {
 	FileCount, ByteCount int64
@@ -94,6 +101,9 @@ type Planner struct {
 	plan      Plan
 	basis     planBasis
 	hadTimers bool
+	// isVerified is [view.isVerified] at plannedAt.
+	isVerified []bool
+	plannedAt  time.Time
 }
 
 type epochObservation struct {
@@ -119,6 +129,11 @@ func NewPlanner(policy membership.Policy, self signing.PublicKey, startedAt time
 func (p *Planner) Plan(input Input) Plan {
 	p.observeEpoch(input)
 	v := p.newView(input)
+	minInterval := min(time.Duration(len(p.emergencies))*planIntervalPerEmergency, v.reportDelay/plansPerReportDelay)
+	if v.Now.Sub(p.plannedAt) < minInterval && p.table == v.table && slices.Equal(p.isVerified, v.isVerified) {
+		return p.plan
+	}
+	p.isVerified, p.plannedAt = v.isVerified, v.Now
 	if !p.basis.update(v, p.lastAddedEpoch, p.isStarting(v.Now), len(p.filledAt)) && !p.hadTimers {
 		return p.plan
 	}
@@ -242,7 +257,7 @@ func (p *Planner) updateWindows(v *view) (isPostponed bool) {
 	if p.table == v.table && slices.Equal(p.usable, usable) && maps.Equal(p.oversized, oversized) {
 		return false
 	}
-	if p.table == v.table && v.Now.Sub(p.scannedAt) < v.getReportDelay()/2 {
+	if p.table == v.table && v.Now.Sub(p.scannedAt) < v.reportDelay/2 {
 		return true
 	}
 	p.table, p.usable, p.oversized, p.windows, p.scannedAt = v.table, usable, oversized, p.windows[:0], v.Now

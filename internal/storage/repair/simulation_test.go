@@ -245,6 +245,7 @@ func BenchmarkPartition(b *testing.B) {
 			b.Run(fmt.Sprintf("reachable=%d%%/%s", reachablePercent, name), func(b *testing.B) {
 				b.ReportAllocs()
 				for iteration := 0; b.Loop(); iteration++ {
+					s.now = s.now.Add(2 * time.Second)
 					run(Input{Now: s.now, Snapshot: snapshots[iteration%2], Epoch: 1, Summarize: summarizeEqualShard})
 				}
 			})

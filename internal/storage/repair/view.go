@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -22,6 +23,8 @@ type view struct {
 	target, threshold int
 	// requiredEpoch is the newest epoch whose files are past the receipt grace period.
 	requiredEpoch uint64
+	// reportDelay is how long a repair may stay unreported.
+	reportDelay time.Duration
 	// oversizedServers are the verified servers that attest some shard as oversized.
 	oversizedServers []*audit.ServerStatus
 }
@@ -31,6 +34,7 @@ func (p *Planner) newView(input Input) *view {
 	v := &view{
 		Input: input, policy: &p.policy, servers: input.Snapshot.Servers, isVerified: input.Snapshot.MarkVerified(), self: input.Snapshot.Find(p.self),
 		table: placement.New(members, p.policy.ShardBits), target: p.policy.HolderTarget(members.StoringOperatorCount()),
+		reportDelay: attestation.ComputeReportDelay(members, &p.policy),
 	}
 	v.threshold = min(p.policy.RepairThreshold, v.target-1)
 	for _, server := range v.servers {

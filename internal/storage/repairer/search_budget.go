@@ -2,14 +2,18 @@ package repairer
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -127,11 +131,30 @@ func (l *budgetedLocator) finishRead(id content.ID, err error) {
 	l.isAdmitted, l.isFinished = false, true
 }
 
+var errHoldersOffline = fmt.Errorf("%w: every server that claims it is offline", download.ErrUnavailable)
+
+// awaitsHolder reports whether every other claimant of id is offline, and one that holds it will probably return.
+// In a partition that is true of thousands of files, which no other server of that side has.
+func awaitsHolder(config *Config, id content.ID) bool {
+	snapshot := config.Snapshot()
+	claimants := slices.DeleteFunc(snapshot.Claimants(id), func(server *audit.ServerStatus) bool { return server.Key == config.Server })
+	if slices.ContainsFunc(claimants, func(server *audit.ServerStatus) bool { return server.Cause != audit.CauseOffline }) {
+		return false
+	}
+	record, isKnown, err := config.Ledger.LookupID(id)
+	return err == nil && isKnown && slices.ContainsFunc(claimants, func(server *audit.ServerStatus) bool {
+		return server.Claimed.Covers(id, record.AddedEpoch, config.Policy.ShardBits) && repair.IsOutageTransient(server, snapshot.Time, &config.Policy)
+	})
+}
+
 // readFromPeers sends request to the verified claimants of its object, and then to further servers.
 func (s *Service) readFromPeers(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
 	request.Mirrors, request.Locator, request.IsRepair = s.listMirrors(request.Object), s.config.Locator, true
 	locator := &budgetedLocator{Locator: s.config.Locator, budget: s.searchBudget, shard: s.getShard(request.Object)}
 	if len(request.Mirrors) == 0 {
+		if awaitsHolder(&s.config, request.Object.ID) {
+			return download.Result{}, errHoldersOffline
+		}
 		request.Locator = locator
 	}
 	result, err := s.config.Downloader.Read(ctx, request, output)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
@@ -114,4 +115,35 @@ func TestLostFilesDoNotStarveTheSearchForARecoverableFile(t *testing.T) {
 			t.Errorf("listedCount=%d, expected at most %d", downloader.listedCount, limit)
 		}
 	})
+}
+
+func TestNoServerIsAskedForAFileWhoseHoldersHaveJustGoneOffline(t *testing.T) {
+	const peerCount = 16
+	policy := membership.DefaultPolicy()
+	policy.ShardBits = testShardBits
+	f := openFixture(t, membershiptest.NewWithPolicy(1+peerCount, 1+peerCount, policy), 0, 0)
+	request := download.Request{Object: f.publish(1)[0]}
+	for name, test := range map[string]struct {
+		edit     func(*audit.ServerStatus)
+		expected int
+	}{
+		"a short outage":    {func(*audit.ServerStatus) {}, 0},
+		"a long outage":     {func(server *audit.ServerStatus) { server.UnverifiedSince = time.Now().Add(-7 * time.Minute) }, peerCount},
+		"running claimants": {func(server *audit.ServerStatus) { server.Cause = audit.CauseAwaitingAudit }, peerCount},
+		"an unclaimed file": {func(server *audit.ServerStatus) { server.Claimed.Epoch-- }, peerCount},
+	} {
+		downloader := &searchingDownloader{}
+		f.config.Downloader, f.config.Snapshot = downloader, func() *audit.Snapshot {
+			snapshot := f.takeSnapshot()
+			for _, server := range snapshot.Servers[1:] {
+				server.State, server.Cause, server.UnverifiedSince = audit.Unverified, audit.CauseOffline, time.Now()
+				test.edit(server)
+			}
+			return snapshot
+		}
+		_, err := f.readFromPeers(t.Context(), request, io.Discard)
+		if downloader.listedCount != test.expected || (err == nil) != (test.expected > 0) {
+			t.Errorf("%s: listedCount=%d err=%v, expected %d", name, downloader.listedCount, err, test.expected)
+		}
+	}
 }

@@ -149,8 +149,8 @@ type StatusError struct {
 	// Text is the start of the body, if it was read.
 	Text       string
 	retryAfter time.Duration
-	// hasLoad means that the response reported the server's load, which a starting server omits.
-	hasLoad bool
+	// hasLoad and hasEpoch mean that the response reported the server's load and epoch, which a starting server omits.
+	hasLoad, hasEpoch bool
 }
 
 func (e *StatusError) Error() string {

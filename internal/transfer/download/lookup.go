@@ -71,9 +71,11 @@ func classifyLookupError(err error) schedule.Result {
 	result := classifyError(err)
 	_, isNetworkError := errors.AsType[net.Error](err)
 	isTransportError := isNetworkError || errors.Is(err, errNoResponse) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-	if _, isRefusal := errors.AsType[*StatusError](err); result.Outcome == schedule.Failed && !isTransportError && !isRefusal {
+	refusal, isRefusal := errors.AsType[*StatusError](err)
+	if result.Outcome == schedule.Failed && !isTransportError && !isRefusal {
 		result.Outcome = schedule.Absent
 	}
+	result.IsBehind = result.Outcome == schedule.NotReady && refusal.hasEpoch
 	return result
 }
 

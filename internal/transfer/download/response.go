@@ -54,7 +54,7 @@ func (h *responseHeader) parseFields(getField func(name string) string) {
 }
 
 func (h *responseHeader) describeRefusal() *StatusError {
-	return &StatusError{Status: h.status, retryAfter: h.retryAfter, hasLoad: h.hasLoad}
+	return &StatusError{Status: h.status, retryAfter: h.retryAfter, hasLoad: h.hasLoad, hasEpoch: h.epoch > 0}
 }
 
 // responseReader is the memory for reading one response at a time.

@@ -34,6 +34,8 @@ type Result struct {
 	IsDisconnect bool
 	// IsUnconfirmed means that the answer to a lookup lacks the freshness certificate that it asked for.
 	IsUnconfirmed bool
+	// IsBehind means that a running server has refused a lookup as [NotReady], usually because it lacks the reader's epoch.
+	IsBehind bool
 	// Err is nil only if Outcome is Delivered.
 	Err error
 }
@@ -284,7 +286,12 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		source.idle.addUsed(a.windowBytes, 0)
 		a.recordBusy(now, result)
 	case NotReady:
-		source.recordFailure(now, a.startedAt, result)
+		if result.IsBehind {
+			source.behindUntil = now.Add(unconfirmedDuration)
+			source.idle.addUsed(a.windowBytes, 0)
+		} else {
+			source.recordFailure(now, a.startedAt, result)
+		}
 		j.scheduleRetry(now, target, result)
 	case Absent, Invalid:
 		j.fruitlessCount++

@@ -96,13 +96,15 @@ func (j *Job) countRemainingBytes() int64 {
 func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 	for _, next := range j.candidates {
 		isBlocked := (next.runningCount > 0 && !needsSecondConnection(now, j, next)) || next.isExhausted || now.Before(next.retryAt) || (next.server.isDown() && j.task.Waits)
-		if isBlocked || j.isPastDeniedLimit(next) || j.findSearchState(next) != unasked {
+		// All near servers may be on one side of a partition, so the further ones are listed before one that is behind is asked.
+		isBehind := j.isLookup() && now.Before(next.server.behindUntil) && next.tier != preferredTier
+		if isBlocked || (isBehind && j.stage == Listed && j.task.CanLocate) || j.isPastDeniedLimit(next) || j.findSearchState(next) != unasked {
 			continue
 		}
 		option := choice{candidate: next, tier: next.tier, isLimited: j.scheduler.congestion.blocksRequest(j, next)}
 		if next.server.isDown() {
 			option.tier = downTier
-		} else if now.Before(next.server.distrustedUntil) {
+		} else if isBehind || now.Before(next.server.distrustedUntil) {
 			option.tier = distrustedTier
 		}
 		if option.tier != searchedTier {

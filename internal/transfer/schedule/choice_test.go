@@ -134,3 +134,29 @@ func TestServerThatMarkedAResponseIsTheLastOfItsTier(t *testing.T) {
 		f.advance(unconfirmedDuration / 2)
 	}
 }
+
+func TestServerThatIsBehindGetsPiecesAndOnlyTheLookupsThatNoOtherAnswers(t *testing.T) {
+	f, near, far := newFixture(), newMirrors("eu", 1), newMirrors("us", 1)
+	f.measure(testRoundTrip, near...)
+	f.measure(10*testRoundTrip, far...)
+	askLookup := func(others []Mirror) *Attempt {
+		job, step := f.startJob(Task{CanLocate: true}, near)
+		if step.Locate == Located {
+			job.AddMirrors(Located, others)
+			step = job.Poll(f.now)
+		}
+		return step.Start[0]
+	}
+	refused := askLookup(far)
+	refused.Finish(f.now, Result{Outcome: NotReady, IsBehind: true, Err: errTest})
+	refused.job.Close(f.now)
+	if _, step := f.startJob(newPieceTask(1), near); len(step.Start) != 1 {
+		t.Errorf("a piece starts requestCount=%d, expected 1", len(step.Start))
+	}
+	actual := [3]string{askLookup(far).Mirror.URL, askLookup(nil).Mirror.URL}
+	f.advance(unconfirmedDuration)
+	actual[2] = askLookup(far).Mirror.URL
+	if expected := [3]string{far[0].URL, near[0].URL, near[0].URL}; actual != expected {
+		t.Errorf("lookups with another server, without one, and later ask %q, expected %q", actual, expected)
+	}
+}

@@ -72,8 +72,8 @@ type server struct {
 	incompleteCount int
 	incompleteAt    time.Time
 	distrustedUntil time.Time
-	// unconfirmedUntil is unconfirmedDuration after its last result with [Result.IsUnconfirmed].
-	unconfirmedUntil time.Time
+	// unconfirmedUntil is unconfirmedDuration after its last result with [Result.IsUnconfirmed], and behindUntil after that with [Result.IsBehind].
+	unconfirmedUntil, behindUntil time.Time
 }
 
 // Load is a server's report of its own link.
