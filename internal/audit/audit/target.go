@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 )
 
 // AccusationRotationCount is the number of rotation intervals for which a verdict of outsourcing is
@@ -29,6 +30,8 @@ type Target struct {
 	WasFailedInPartition bool
 	// Loss counts the losses that the server itself admitted.
 	Loss LossRecord
+	// LostSamples are the chunks that its latest admission names, however old that is.
+	LostSamples []challenge.Sample
 }
 
 // Target returns the state of the server with the given index. Call it after [Tracker.Update].
@@ -37,7 +40,7 @@ func (t *Tracker) Target(server int) Target {
 	accusationLifetime := AccusationRotationCount * t.policy.AuditorRotationInterval
 	return Target{
 		Status: r.status, Statement: r.latest, IsOnline: t.isOnline(r, t.updatedAt), IsDuplicated: t.isDuplicated(r, t.updatedAt),
-		HasCurrentMajority: r.hasCurrentMajority, Loss: r.loss, WasFailedInPartition: t.wasFailedInPartition(r),
+		HasCurrentMajority: r.hasCurrentMajority, Loss: r.loss, LostSamples: r.lostSamples, WasFailedInPartition: t.wasFailedInPartition(r),
 		IsAccusedOfWithholding:   isWithin(t.updatedAt, r.withholdingReportedAt, t.policy.PassLifetime, &t.policy),
 		IsAccusedOfOutsourcing:   isWithin(t.updatedAt, r.outsourcingReportedAt, accusationLifetime, &t.policy),
 		HasOutsourcingVerdict:    isWithin(t.updatedAt, r.outsourcingVerdictAt, accusationLifetime, &t.policy),

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -20,6 +21,7 @@ type record struct {
 	isAvailable  bool
 	hasEvidence  bool
 	loss         LossRecord
+	lostSamples  []challenge.Sample
 	// lossUnixMilli and conflictEpoch identify the latest loss and conflict, so that a replay has no effect.
 	lossUnixMilli int64
 	conflictEpoch uint64
@@ -217,9 +219,12 @@ func (t *Tracker) Exclude(key signing.PublicKey) {
 	}
 }
 
-// ObserveLoss records a verified loss that key signed at signedAt. An old or repeated one has no effect.
-func (t *Tracker) ObserveLoss(key signing.PublicKey, signedAt, now time.Time) {
+// ObserveLoss records a verified loss that key signed at signedAt. An old or repeated one only sets [Target.LostSamples].
+func (t *Tracker) ObserveLoss(key signing.PublicKey, signedAt, now time.Time, samples ...challenge.Sample) {
 	r, _ := t.touchRecord(key)
+	if r != nil {
+		r.lostSamples = samples
+	}
 	if r == nil || signedAt.UnixMilli() <= r.lossUnixMilli || !isWithin(now, signedAt, t.policy.PassLifetime, &t.policy) {
 		return
 	}

@@ -22,7 +22,7 @@ type progress struct {
 	// open holds the samples that the server must answer before it gets a new draw.
 	open     []challenge.Sample
 	deferred []deferredSample
-	// withdrawn holds the last [challenge.MaxSampleCount] open samples that the server withdrew instead of answering.
+	// withdrawn holds the last [challenge.MaxSampleCount] samples that the server withdrew instead of answering, or admitted to have lost.
 	withdrawn []challenge.Sample
 	// remainingSampleCount is the number of further samples that the server must pass.
 	remainingSampleCount int
@@ -62,6 +62,16 @@ func (p *progress) addOpen(samples []challenge.Sample, policy *membership.Policy
 	}
 }
 
+// appendWithdrawn appends the samples that withdrawn lacks, and keeps the last [challenge.MaxSampleCount].
+func appendWithdrawn(withdrawn []challenge.Sample, samples ...challenge.Sample) []challenge.Sample {
+	for _, sample := range samples {
+		if !slices.Contains(withdrawn, sample) {
+			withdrawn = append(withdrawn[max(0, len(withdrawn)+1-challenge.MaxSampleCount):], sample)
+		}
+	}
+	return withdrawn
+}
+
 // forwardedChallenge identifies the open challenge last taken over from one operator.
 type forwardedChallenge struct {
 	samples []challenge.Sample
@@ -97,8 +107,9 @@ type auditAssignment struct {
 	isOnline  bool
 	forwarded map[int]forwardedChallenge
 	// loss counts the losses that this auditor saw itself, and admittedLossAt is the time of the
-	// last gossiped one that it has acted on.
+	// last gossiped one that it has acted on. lostSamples is the last [audit.Target.LostSamples] that it has taken.
 	loss           audit.LossRecord
+	lostSamples    []challenge.Sample
 	admittedLossAt time.Time
 	violations     violation.Record
 	trials         trialState
@@ -181,6 +192,10 @@ func (s *Service) updateAssignment(self, server int, d *auditAssignment, now tim
 		} else {
 			d.requireRecovery(policy, now)
 		}
+	}
+	// The challenger may have been a reader, or an auditor of another side. Recovery samples would miss a small loss.
+	if !slices.Equal(d.lostSamples, target.LostSamples) {
+		d.lostSamples, d.withdrawn = target.LostSamples, appendWithdrawn(d.withdrawn, target.LostSamples...)
 	}
 	verdicts := s.tracker.listVerdicts(server)
 	s.followAccusations(d, &target, verdicts, now)

@@ -156,9 +156,7 @@ func (e *auditRun) askOpenSamples(ctx context.Context) bool {
 			probes = append(probes, probe{sample, record.Object.Size})
 		default:
 			e.requireRecovery(&e.service.config.Policy, e.startedAt)
-			if !slices.Contains(e.withdrawn, sample) {
-				e.withdrawn = append(e.withdrawn[max(0, len(e.withdrawn)+1-challenge.MaxSampleCount):], sample)
-			}
+			e.withdrawn = appendWithdrawn(e.withdrawn, sample)
 		}
 	}
 	e.open = nil

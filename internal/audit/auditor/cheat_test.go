@@ -5,9 +5,11 @@
 package auditor
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // dropFiles deletes 15 of the 150 files. A test then fails by chance with probability below 1e-9.
@@ -102,6 +105,38 @@ func TestDropperThatAdmitsOnlySampledFilesAndClaimsThemAgainStaysUnverified(t *t
 			})
 		})
 	}
+}
+
+// The recovery samples of one auditor include a given chunk of the large file about one time in seven.
+func TestEveryAuditorAsksAChunkThatWasAdmittedLostToAReader(t *testing.T) {
+	runMesh(t, 8, func(m *testMesh) {
+		server, file := m.servers[0], largeTestFile()
+		for _, holder := range m.servers {
+			holder.holdings.edit(func(h *fakeHoldings) { h.files[file.object.ID] = file })
+		}
+		m.commitEpoch([]testFile{file}, nil)
+		time.Sleep(time.Minute)
+		var askers sync.Map
+		lost := challenge.Sample{ID: file.object.ID, Index: 1000}
+		server.replaceHandler(func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+			if question, _ := challenge.Parse(request); slices.Contains(question.Samples, lost) {
+				askers.Store(m.findIndex(from), true)
+			}
+			return server.service.handlePeerChallenge(ctx, from, request)
+		})
+		server.holdings.edit(func(h *fakeHoldings) { h.deleteFiles([]testFile{file}) })
+		_, err := server.service.answerChallenge(m.t.Context(), challenge.New(server.service.key, server.service.incarnation, 1, []challenge.Sample{lost}), challenger{})
+		require.NoError(m.t, err)
+		m.waitForState(10*time.Second, audit.Unverified, 0)
+		server.holdings.edit(func(h *fakeHoldings) { h.files[file.object.ID], h.missing = file, nil })
+		m.waitForState(90*time.Second, audit.Verified, 0)
+		m.keepState(40*time.Second, audit.Verified, 0)
+		for _, auditor := range m.listAuditors(0) {
+			if _, hasAsked := askers.Load(auditor); !hasAsked {
+				m.t.Errorf("auditor=%d has not asked the lost chunk", auditor)
+			}
+		}
+	})
 }
 
 func TestDelayDoublesWithEachLoss(t *testing.T) {

@@ -84,7 +84,13 @@ func (s *Service) subscribeToGossip() {
 	config.Gossip.OnLoss(func(loss challenge.Loss) {
 		if response, err := loss.Verify(config.ArchiveID); err == nil {
 			server, signedAt := loss.Server(), time.UnixMilli(response.UnixMilli)
-			s.addObservation(func(tracker *audit.Tracker, now time.Time) { tracker.ObserveLoss(server, signedAt, now) })
+			var samples []challenge.Sample
+			for _, answer := range response.Answers {
+				if answer.Status == challenge.StatusRetracted {
+					samples = append(samples, challenge.Sample{ID: answer.ID, Index: answer.Index})
+				}
+			}
+			s.addObservation(func(tracker *audit.Tracker, now time.Time) { tracker.ObserveLoss(server, signedAt, now, samples...) })
 		}
 	})
 	config.Gossip.OnConflict(func(conflict evidence.VoteConflict) {
