@@ -92,6 +92,7 @@ func TestStoredDataOpensWhole(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
 			require.NoError(t, os.CopyFS(directory, os.DirFS(fixture)))
+			relocateDisk(t, directory, storedDataDirectory, filepath.Join(directory, "data"))
 			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 			defer cancel()
 			settings := startServer(ctx, t, directory)
@@ -105,8 +106,10 @@ func TestStoredDataOpensWhole(t *testing.T) {
 				checkOldVersions(ctx, t, archive)
 				checkAnchor(t, archive, fixture)
 			}
-			if !slices.Contains(fixturesBeforeFormat3, filepath.Base(fixture)) {
+			if slices.Contains(format3Fixtures, filepath.Base(fixture)) {
 				checkFormat3(ctx, t, fixture)
+			} else if !slices.Contains(fixturesBeforeFormat3, filepath.Base(fixture)) {
+				checkFormat4(ctx, t, fixture, archive, settings.Public.URL)
 			}
 			checkKeys(ctx, t, archive, directory)
 		})
