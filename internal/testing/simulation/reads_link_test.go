@@ -85,6 +85,20 @@ func runSlowMachine(seed uint64, machine slowMachine) slowMachineResult {
 	}
 }
 
+func TestSlowMachineDelaysOnlyWhatItCannotCarry(t *testing.T) {
+	t.Parallel()
+	for name, limit := range map[string]struct{ p99, smallP99 time.Duration }{
+		"delayed-near-full": {3 * time.Second, 2 * time.Second},
+		"delayed-full":      {readTimeout, 4 * time.Second},
+		"deep-half":         {time.Minute, 2500 * time.Millisecond},
+	} {
+		result := runSlowMachine(2, slowMachines[name])
+		if result.all.failedCount > 0 || result.all.p99 > limit.p99 || result.small.p99 > limit.smallP99 || result.sentRatio > 1.05 || result.remoteShare > 0.3 {
+			t.Errorf("%s: %v, expected no failure, at most %+v, a sentRatio of at most 1.05 and a remoteShare of at most 0.3", name, result, limit)
+		}
+	}
+}
+
 // BenchmarkSlowMachine reports simulated latencies. Its own duration means nothing.
 func BenchmarkSlowMachine(b *testing.B) {
 	for _, name := range slices.Sorted(maps.Keys(slowMachines)) {

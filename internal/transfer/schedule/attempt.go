@@ -74,6 +74,8 @@ type Attempt struct {
 	needsConnection, isRacing, isFetching      bool
 	hasEnded, hasNewConnection                 bool
 	load                                       Load
+	// isProvenSlow means that a [congestionCheck] was on time while this response was late.
+	isProvenSlow bool
 	// transferTime is the predicted time from the header to the last byte, and slowStartTime the least that TCP needs.
 	transferTime, slowStartTime time.Duration
 	// usefulBytes is the part of receivedBytes that extended the job's verified prefix.
@@ -116,7 +118,6 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	s.congestion.runningCount++
 	source.runningCount++
 	j.running = append(j.running, started)
-	started.reduceShare(now)
 	step.Start = append(step.Start, started)
 	step.WakeAt = minTime(step.WakeAt, started.computeResponseDeadline())
 	return started
@@ -147,7 +148,6 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	source.respondedAt, source.failure = now, nil
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
 	a.respondedAt, a.progressAt, a.load, a.isFetching, a.isRacing = now, now, header.Load, header.IsFetching, false
-	a.reduceShare(now)
 	a.linkCounters, a.serverBytes = s.link.counters, source.receivedBytes
 	if !j.isLookup() {
 		s.SetCopyCount(now, j.task.Object, header.CopyCount)
@@ -189,7 +189,7 @@ func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
 	j.task.Read.hasBegun = j.task.Read.hasBegun || j.isFirstOfRead()
 	j.task.Read.progressAt = now
 	s.statistics.VerifiedBytes += newBytes
-	a.reduceShare(now)
+	s.releaseWindow(now, j, newBytes)
 	j.recordFind(now, a.candidate)
 	if len(j.running) > 1 {
 		a.cancelRivals(now)
@@ -338,6 +338,7 @@ func (a *Attempt) end(now time.Time, lostBytes int64) {
 	a.hasEnded = true
 	a.candidate.runningCount--
 	traceAttempt(now, a)
+	s.link.check.recordProgress(now, a)
 	j.running = slices.DeleteFunc(j.running, func(other *Attempt) bool { return other == a })
 	j.setSearchState(a.candidate, unasked)
 	source.pendingBytes -= a.pendingBytes

@@ -111,6 +111,7 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 			option.isUnconfirmed = j.isLookup() && now.Before(next.server.unconfirmedUntil)
 			option.finishTime = j.predictFinishTime(now, next)
 			option.cost = option.finishTime + next.server.predictDelayOfOthers(now, j.countRemainingBytes())/otherReadersDivisor
+			option.cost += j.scheduler.link.check.computePenalty(now, j, next.server)
 		}
 		if option.precedes(best) {
 			best, second = option, best

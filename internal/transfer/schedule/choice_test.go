@@ -11,7 +11,7 @@ import (
 func TestPiecesAreSplitByRate(t *testing.T) {
 	f, mirrors := newFixture(), newMirrors("eu", 2)
 	mirrors[0].LinkMbit, mirrors[1].LinkMbit = 300, 100
-	f.link.recentBytes = 32 * PieceSize / windowShare
+	f.link.isMeasured = true
 	counts := map[string]int{}
 	for range 16 {
 		_, step := f.startJob(newPieceTask(PieceSize), mirrors)

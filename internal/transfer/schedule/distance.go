@@ -34,6 +34,8 @@ type region struct {
 	// lowerBound is set if the region lost the race of the first contact.
 	lowerBound time.Duration
 	probedAt   time.Time
+	// excusedDelay is the longest of its servers.
+	excusedDelay recentDelay
 }
 
 // distanceTable holds the round trips to regions.

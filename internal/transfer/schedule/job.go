@@ -145,9 +145,11 @@ type Job struct {
 	// releasedAt is zero until the job of a batch has returned its parts.
 	releasedAt time.Time
 
-	queueIndex                              int
-	windowShare                             int64
-	turn, startedAt, admittedAt, progressAt time.Time
+	// isCheck marks a job of the [congestionCheck].
+	isCheck                           bool
+	queueIndex                        int
+	turn, windowShare                 int64
+	startedAt, admittedAt, progressAt time.Time
 }
 
 // StartJob returns a job that asks mirrors, which it retains. The caller polls it at once.

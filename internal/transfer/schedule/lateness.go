@@ -27,6 +27,7 @@ func (a *Attempt) computeResponseDeadline() time.Time {
 // assess adds the attempt to outlook, and lowers wakeAt to the time at which that may change.
 func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 	s := a.job.scheduler
+	s.link.check.recordProgress(now, a)
 	deadline := a.computeResponseDeadline()
 	if a.hasResponse() {
 		outlook.respondingCount++
@@ -119,7 +120,7 @@ func (a *Attempt) computeTransferDeadline(now time.Time) time.Time {
 }
 
 func (a *Attempt) isLimitedByLink(now time.Time) bool {
-	return a.job.scheduler.link.isBottleneck(a.linkCounters, now.Sub(a.respondedAt), a.receivedBytes)
+	return !a.isProvenSlow && a.job.scheduler.link.isBottleneck(a.linkCounters, now.Sub(a.respondedAt), a.receivedBytes)
 }
 
 // measureOwnRate returns the bytes a second since the header.

@@ -63,12 +63,10 @@ func TestHedgesAreLimitedToOneInTenRequestsAfterABurst(t *testing.T) {
 
 func TestCancelledJobDoesNotBlockTheQueue(t *testing.T) {
 	f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
-	f.AssumeRoundTrip("eu", testRoundTrip) // Bytes from a near server count in full.
-	f.startJob(newPieceTask(f.link.computeWindow()-requestBytes), mirrors)
-	large, _ := f.startJob(newPieceTask(PieceSize), mirrors)
-	f.advance(2 * maxTurnDelay)
+	jobs := f.startLargeRead(baseWindowBytes/PieceSize+1, mirrors)
+	f.queue.servedBytes += BulkReadBytes // The last piece now precedes every new read.
 	small, step := f.startJob(newPieceTask(1), mirrors)
-	large.Close(f.now)
+	jobs[len(jobs)-1].Close(f.now)
 	if hasStart(step) || !hasStart(small.Poll(f.now)) {
 		t.Error("the job behind a waiting one must start when that is cancelled, and not before")
 	}

@@ -15,20 +15,13 @@ const (
 	maxBusyGap = 50 * time.Millisecond
 	// minStreamBytes make a response a stream. One that waits at its server, or trickles, does not load the link.
 	minStreamBytes = 1 << 10
-	// The admission window bounds the bytes that are due within one nearRoundTrip. More at once overflow the
-	// buffer before the reader's link. It is windowShare of the last second's bytes, within these bounds.
-	// The lower one rises to maxBurstBytes on a link that carries those in maxBurstTime.
-	// See journal/receive-window.md.
-	nearRoundTrip  = 25 * time.Millisecond
-	windowShare    = 0.05
-	minWindowBytes = 4 * PieceSize
-	maxBurstBytes  = 8 * PieceSize
-	maxBurstTime   = 200 * time.Millisecond
-	maxWindowBytes = 128 * PieceSize
-	// While the reader is congested, the lower bound falls in proportion to the delay, down to minCongestedWindowBytes.
-	minCongestedWindowBytes = 3 * PieceSize / 2
-	// Later bytes count in proportion, but all together are at most what the link carries in maxBacklogTime.
-	maxBacklogTime = 2 * time.Second
+	// The admission window is what the link can carry in maxBacklogTime, up to maxWindowBytes. While the reader is congested, it is the
+	// bytes received in the last windowTime, and at least baseWindowBytes. So it grows as long as a request takes less than windowTime,
+	// whatever delays it, and a full link has no longer queue.
+	maxBacklogTime  = 2 * time.Second
+	windowTime      = 500 * time.Millisecond
+	baseWindowBytes = 8 * PieceSize
+	maxWindowBytes  = 128 * PieceSize
 	// queuedBytesPerStream is what one response is assumed to keep in the buffer before the link.
 	queuedBytesPerStream = 32 << 10
 	maxQueueDelay        = 2 * time.Second
@@ -46,8 +39,9 @@ type link struct {
 	counters    linkCounters
 	delay       sharedDelay
 	loss        sharedLoss
+	check       congestionCheck
 
-	// recentBytes is the exponentially decayed sum of the last second, as of updatedAt.
+	// recentBytes is the exponentially decayed sum of the last windowTime, as of updatedAt.
 	recentBytes float64
 	sample      linkSample
 	updatedAt   time.Time
@@ -70,7 +64,9 @@ type linkSample struct {
 }
 
 // isCongested reports whether the reader's link or machine, and no server, limits the responses.
-func isCongested(l *link) bool { return l.delay.isCongested() || l.loss.isCongested() }
+func isCongested(l *link) bool {
+	return l.delay.isCongested() || l.loss.isCongested()
+}
 
 func (l *link) advance(now time.Time) {
 	if gap := now.Sub(l.updatedAt); l.streamCount > 0 && gap <= maxBusyGap {
@@ -78,7 +74,7 @@ func (l *link) advance(now time.Time) {
 	} else {
 		l.sample.hasIdleTime = l.sample.byteCount > 0
 	}
-	l.recentBytes *= math.Exp(-now.Sub(l.updatedAt).Seconds())
+	l.recentBytes *= computeDecay(now.Sub(l.updatedAt))
 	l.updatedAt = now
 }
 
@@ -135,20 +131,13 @@ func (l *link) predictQueueDelay() time.Duration {
 	return max(min(computeTransferTime(int64(l.streamCount)*queuedBytesPerStream, rate), maxQueueDelay), 2*l.delay.value)
 }
 
-// computeWindow returns the limit of the shares of all jobs.
-func (l *link) computeWindow() int64 {
-	burstBytes := max(min(l.capacity*maxBurstTime.Seconds(), maxBurstBytes), minWindowBytes)
-	if l.loss.isCongested() {
-		burstBytes = minCongestedWindowBytes
-	} else if l.delay.isCongested() {
-		burstBytes = min(burstBytes, max(burstBytes*minCongestedDelay.Seconds()/l.delay.value.Seconds(), minCongestedWindowBytes))
+// computeWindow returns the limit of the bytes that admitted jobs still expect.
+func (l *link) computeWindow(now time.Time) int64 {
+	windowBytes := l.capacity * maxBacklogTime.Seconds()
+	if !l.isMeasured || isCongested(l) {
+		windowBytes = min(windowBytes, baseWindowBytes)
 	}
-	return int64(min(max(l.recentBytes*windowShare, burstBytes), maxWindowBytes))
+	return int64(min(max(windowBytes, l.recentBytes*computeDecay(now.Sub(l.updatedAt)), minShareBytes), maxWindowBytes))
 }
 
-// computeShare returns the part of the window that byteCount takes if it is due after delay.
-func (l *link) computeShare(byteCount int64, delay time.Duration) int64 {
-	backlogBytes := min(l.capacity*maxBacklogTime.Seconds(), maxWindowBytes)
-	weight := max(nearRoundTrip.Seconds()/max(delay, nearRoundTrip).Seconds(), float64(l.computeWindow())/backlogBytes)
-	return int64(float64(byteCount) * min(weight, 1))
-}
+func computeDecay(age time.Duration) float64 { return math.Exp(-age.Seconds() / windowTime.Seconds()) }

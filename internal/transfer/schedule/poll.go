@@ -42,6 +42,7 @@ func (j *Job) Poll(now time.Time) Step {
 	}
 	j.scheduler.link.delay.expire(now)
 	j.scheduler.link.loss.expire(now)
+	j.scheduler.admitJobs(now, j)
 	if j.isQueued() {
 		return j.pollQueued(now)
 	}

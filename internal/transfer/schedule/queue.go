@@ -1,34 +1,42 @@
 package schedule
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 )
 
 const (
-	// priorityRate converts the size of a read beyond one piece, and a job's offset in it, into delays of the job's turn,
-	// so that small reads go first, pieces stay in order and no read starves.
-	priorityRate = 4 << 20
-	maxTurnDelay = 5 * time.Second
-	// firstPiecePriorityRate orders the reads of one piece, which all stay ahead of larger ones.
-	firstPiecePriorityRate = 64 << 20
-	// lookupPrecedence puts a lookup before the pieces of any backlog whose reads can still succeed.
-	lookupPrecedence = time.Minute
+	// Large reads are paced: at most burstBytes are requested within burstTime, or twice the link's recent rate.
+	// More at once overflow the buffer before the reader's link. See journal/receive-window.md.
+	burstBytes = 8 * PieceSize
+	burstTime  = 25 * time.Millisecond
+	// minShareBytes is the least part of the window that a job takes.
+	minShareBytes = 4 << 10
 	// A waiting job is refused once it has less than minRemainingTime, and less than it has waited,
 	// until its deadline. It would be cancelled in progress, and the backlog would never end.
 	minRemainingTime = 2 * time.Second
-	// expiredShareDivisor windows of bytes from near servers may be outstanding. More could congest a
-	// shared link whose capacity the reader overestimates.
-	expiredShareDivisor = 3
 	// maxIdleAdmission is how long a job that receives nothing keeps its share of the window.
 	maxIdleAdmission = 500 * time.Millisecond
 )
 
-// queue admits jobs while the bytes that they still expect fit the link's window.
+// queue admits jobs while the bytes that the admitted ones still expect are below the link's window.
+// Only small reads count against a small read.
+//
+// Reads are admitted in the order in which they would end if the waiting jobs shared the link equally.
+// So a backlog of any age consists of the largest reads, and none starves.
 type queue struct {
-	admittedBytes int64
-	waiting       jobHeap
+	// admittedBytes is the sum of the jobs' shares, and smallBytes that of the small reads.
+	admittedBytes, smallBytes int64
+	// servedBytes is what a job would have received from that equal share, had it always been waiting.
+	servedBytes int64
+	// pacedUntil is when the admitted bytes would all have been requested at the pacing rate.
+	pacedUntil time.Time
+	waiting    jobHeap
 }
+
+// isSmall reports whether job is a lookup, or a read of at most one piece.
+func isSmall(job *Job) bool { return job.task.Read.ByteCount <= PieceSize }
 
 func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
 	s.link.delay.expire(now)
@@ -37,14 +45,10 @@ func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
 		job.queueIndex, job.admittedAt, job.progressAt = -1, now, now
 		return
 	}
-	read := job.task.Read
-	job.turn = now.Add(computeTransferTime(min(read.ByteCount, PieceSize), firstPiecePriorityRate))
-	for _, byteCount := range []int64{max(read.ByteCount-PieceSize, 0), (job.task.PieceIndex - read.FirstPieceIndex) * PieceSize} {
-		job.turn = job.turn.Add(min(computeTransferTime(byteCount, priorityRate), maxTurnDelay))
-	}
+	job.turn = s.queue.servedBytes + min(job.task.Read.ByteCount, BulkReadBytes)
 	// Many reads may wait for one answer, and a certificate would expire in a backlog. Relayed bytes are already on their way.
 	if job.isLookup() || job.task.PreferredURL != "" {
-		job.turn = job.turn.Add(-lookupPrecedence)
+		job.turn = s.queue.servedBytes - BulkReadBytes
 	}
 	heap.Push(&s.queue.waiting, job)
 	s.admitJobs(now, job)
@@ -54,75 +58,87 @@ func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
 func (s *Scheduler) admitJobs(now time.Time, current *Job) {
 	for q := &s.queue; len(q.waiting) > 0; {
 		next := q.waiting[0]
-		share := max(next.task.ByteCount, requestBytes)
-		if q.admittedBytes+share > s.link.computeWindow() {
+		share := max(next.task.ByteCount, minShareBytes)
+		if next.isCheck = s.link.check.tryStart(now, next); !next.isCheck && !q.hasRoom(now, next, s.link.computeWindow(now)) {
 			return
 		}
+		pacingRate := max(burstBytes/burstTime.Seconds(), 2*s.link.recentBytes/windowTime.Seconds())
+		q.pacedUntil = maxTime(q.pacedUntil, now).Add(computeTransferTime(share, pacingRate))
+		q.servedBytes += share / int64(len(q.waiting))
 		heap.Pop(&q.waiting)
-		q.admittedBytes += share
-		next.windowShare, next.admittedAt, next.progressAt = share, now, now
+		q.addShare(next, share)
+		next.admittedAt, next.progressAt = now, now
 		if next != current {
 			next.task.Wake()
 		}
 	}
 }
 
+func (q *queue) hasRoom(now time.Time, job *Job, windowBytes int64) bool {
+	if isSmall(job) {
+		return q.smallBytes < windowBytes
+	}
+	return q.admittedBytes < windowBytes && (q.admittedBytes < burstBytes || q.pacedUntil.Sub(now) < burstTime)
+}
+
+// computePacingWake returns wakeAt, or the earlier time at which the pacing admits half of a burst.
+func (q *queue) computePacingWake(now, wakeAt time.Time) time.Time {
+	if resumeAt := q.pacedUntil.Add(-burstTime / 2); resumeAt.After(now) {
+		return minTime(wakeAt, resumeAt)
+	}
+	return wakeAt
+}
+
+func (q *queue) addShare(job *Job, byteCount int64) {
+	job.windowShare += byteCount
+	q.admittedBytes += byteCount
+	if isSmall(job) {
+		q.smallBytes += byteCount
+	}
+}
+
 // releaseWindow returns up to byteCount of the share of job.
 func (s *Scheduler) releaseWindow(now time.Time, job *Job, byteCount int64) {
-	byteCount = min(byteCount, job.windowShare)
-	job.windowShare -= byteCount
-	s.queue.admittedBytes -= byteCount
+	s.queue.addShare(job, -min(byteCount, job.windowShare))
 	s.admitJobs(now, nil)
 }
 
-// reduceShare lowers the job's share of the window to that of the bytes that a still expects.
-func (a *Attempt) reduceShare(now time.Time) {
-	j, s := a.job, a.job.scheduler
-	delay := max(a.server.predictRoundTrip()+a.load.Wait, a.slowStartTime)
-	share := s.link.computeShare(max(j.task.ByteCount, requestBytes)-j.verifiedBytes, delay)
-	s.releaseWindow(now, j, max(j.windowShare-share, 0))
-}
-
-// expireShare leaves the job only a part of its share once its bytes cannot arrive together with
-// those of a new job. The window thus paces requests, and one slow response delays no other. A job
-// that waits for stalled or overloaded servers keeps no share.
+// expireShare takes a job that waits for stalled, slow or overloaded servers out of the window, so that it delays no other.
 func (j *Job) expireShare(now time.Time, step *Step) {
 	s := j.scheduler
 	isStalled := now.Sub(j.progressAt) >= maxIdleAdmission+2*s.link.predictQueueDelay() && !now.Before(s.starvedUntil)
 	isRefused := len(j.running) == 0 && now.Sub(s.overloadedAt) < overloadLifetime
-	excessBytes := j.windowShare - s.link.computeShare(j.countRemainingBytes(), expiredShareDivisor*nearRoundTrip)
-	switch expiry := j.admittedAt.Add(nearRoundTrip); {
-	case isStalled || isRefused:
+	if isStalled || isRefused || (len(j.running) > 0 && j.running[0].isProvenSlow) {
 		s.releaseWindow(now, j, j.windowShare)
-	case excessBytes <= requestBytes || !s.link.isMeasured:
-	case now.Before(expiry):
-		step.WakeAt = minTime(step.WakeAt, expiry)
-	default:
-		s.releaseWindow(now, j, excessBytes)
 	}
+	step.WakeAt = s.queue.computePacingWake(now, step.WakeAt)
 }
 
 func (j *Job) isQueued() bool { return j.queueIndex >= 0 }
 
 // pollQueued is [Job.Poll] for a job that has not been admitted.
 func (j *Job) pollQueued(now time.Time) Step {
-	deadline := j.task.Deadline
-	if deadline.IsZero() {
-		return Step{WakeAt: now.Add(time.Hour)}
+	wakeAt := now.Add(time.Hour)
+	if deadline := j.task.Deadline; !deadline.IsZero() {
+		wakeAt = deadline.Add(-min(minRemainingTime, deadline.Sub(j.startedAt)/2))
 	}
-	expiry := deadline.Add(-min(minRemainingTime, deadline.Sub(j.startedAt)/2))
-	if now.Before(expiry) {
-		return Step{WakeAt: expiry}
+	if !now.Before(wakeAt) {
+		j.limitError = errBacklog
+		return Step{State: Exhausted}
 	}
-	j.limitError = errBacklog
-	return Step{State: Exhausted}
+	if j.queueIndex == 0 {
+		wakeAt = j.scheduler.queue.computePacingWake(now, wakeAt)
+	}
+	return Step{WakeAt: wakeAt}
 }
 
 // jobHeap implements [heap.Interface], with the earliest turn first.
 type jobHeap []*Job
 
-func (h jobHeap) Len() int           { return len(h) }
-func (h jobHeap) Less(i, j int) bool { return h[i].turn.Before(h[j].turn) }
+func (h jobHeap) Len() int { return len(h) }
+func (h jobHeap) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].turn, h[j].turn), h[i].startedAt.Compare(h[j].startedAt), cmp.Compare(h[i].task.PieceIndex, h[j].task.PieceIndex)) < 0
+}
 
 func (h jobHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

@@ -6,25 +6,41 @@ import (
 	"time"
 )
 
-func TestJobsBeyondTheWindowWaitAndAStalledMirrorDoesNotStopTheQueue(t *testing.T) {
-	f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
-	f.AssumeRoundTrip("eu", testRoundTrip) // Bytes from a near server count in full.
-	var jobs []*Job
-	for range f.link.computeWindow() / PieceSize {
-		job, _ := f.startJob(newPieceTask(PieceSize), mirrors)
+// startLargeRead starts the jobs of a read of pieceCount pieces.
+func (f *fixture) startLargeRead(pieceCount int64, mirrors []Mirror) (jobs []*Job) {
+	task := newPieceTask(PieceSize)
+	task.Read = &Read{ByteCount: pieceCount * PieceSize}
+	for task.PieceIndex = range pieceCount {
+		job, _ := f.startJob(task, mirrors)
 		jobs = append(jobs, job)
 	}
-	large, largeStep := f.startJob(newPieceTask(PieceSize), mirrors)
-	small, smallStep := f.startJob(newPieceTask(100), mirrors)
-	if hasStart(largeStep) || hasStart(smallStep) {
-		t.Fatal("a job started beyond the window")
+	return jobs
+}
+
+// pollForAdmissions polls jobs for duration, and returns how many have been admitted.
+func (f *fixture) pollForAdmissions(jobs []*Job, duration time.Duration) (admittedCount int) {
+	for end := f.now.Add(duration); f.now.Before(end); {
+		wakeAt := end
+		for _, job := range jobs {
+			wakeAt = minTime(wakeAt, job.Poll(f.now).WakeAt)
+		}
+		f.now = wakeAt
 	}
-	f.advance(maxIdleAdmission)
+	return len(slices.DeleteFunc(slices.Clone(jobs), (*Job).isQueued))
+}
+
+func TestJobsBeyondTheWindowWaitAndAStalledMirrorDoesNotStopTheQueue(t *testing.T) {
+	const windowCount = baseWindowBytes / PieceSize
+	f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
+	jobs := f.startLargeRead(2*windowCount, mirrors)
+	if actual := f.pollForAdmissions(jobs, maxIdleAdmission); actual != windowCount {
+		t.Fatalf("admittedCount=%d, expected the window's %d", actual, windowCount)
+	}
 	jobs[0].Poll(f.now)
-	if hasStart(large.Poll(f.now)) || !hasStart(small.Poll(f.now)) {
-		t.Error("the share of one stalled job did not go to the small job alone")
+	if !hasStart(jobs[windowCount].Poll(f.now)) || !jobs[windowCount+1].isQueued() {
+		t.Error("the share of one stalled job did not go to the next piece alone")
 	}
-	for _, job := range append(jobs, large, small) {
+	for _, job := range jobs {
 		job.Close(f.now)
 	}
 	if f.queue.admittedBytes != 0 || len(f.queue.waiting) != 0 || f.servers[mirrors[0].URL].pendingBytes != 0 {
@@ -32,15 +48,53 @@ func TestJobsBeyondTheWindowWaitAndAStalledMirrorDoesNotStopTheQueue(t *testing.
 	}
 }
 
+func TestSmallReadDoesNotWaitBehindAnOldBacklogOfLargeOnes(t *testing.T) {
+	f, mirrors := newFixture(), newMirrors("eu", 1)
+	f.startLargeRead(32, mirrors)
+	f.advance(time.Minute)
+	for _, task := range []Task{{}, newPieceTask(100), newPieceTask(PieceSize)} {
+		if _, step := f.startJob(task, mirrors); !hasStart(step) || len(f.queue.waiting) == 0 {
+			t.Errorf("byteCount=%d: isStarted=%t beside waitingCount=%d, expected a start beside a backlog", task.ByteCount, hasStart(step), len(f.queue.waiting))
+		}
+	}
+}
+
+func TestSmallReadsThatFillTheWindowDoNotStarveALargeOne(t *testing.T) {
+	const concurrency, pieceCount = 2 * baseWindowBytes / PieceSize, 4
+	f, mirrors := newFixture(), newMirrors("eu", 1)
+	var jobs []*Job
+	startSmallRead := func() {
+		job, _ := f.startJob(newPieceTask(PieceSize), mirrors)
+		jobs = append(jobs, job)
+	}
+	for range concurrency {
+		startSmallRead()
+	}
+	large := f.startLargeRead(pieceCount, mirrors)
+	for endedCount := 0; large[pieceCount-1].isQueued(); endedCount++ {
+		if endedCount > 2*concurrency*pieceCount {
+			t.Fatalf("the large read still waits after endedCount=%d small ones", endedCount)
+		}
+		f.advance(testRoundTrip)
+		startSmallRead()
+		jobs[endedCount].Close(f.now)
+	}
+}
+
+// fillWindow starts one job that takes the whole window, for small reads too.
+func (f *fixture) fillWindow(mirrors []Mirror) *Job {
+	task := newPieceTask(f.link.computeWindow(f.now))
+	task.Read = &Read{ByteCount: PieceSize}
+	job, _ := f.startJob(task, mirrors)
+	return job
+}
+
 // countExpiredJobs starts 1,000 jobs a second, each with a 10 s deadline, for 30 s. After stallTime the
 // window passes ratePerSecond of them. It returns how many expired while waiting, and while running.
 func countExpiredJobs(stallTime time.Duration, ratePerSecond int) (waitingCount, runningCount int) {
 	const slotCount = 100
 	f, mirrors := newFixture(), newMirrors("eu", 1)
-	f.AssumeRoundTrip("eu", testRoundTrip) // Bytes from a near server count in full.
-	start, task := f.now, newPieceTask(f.link.computeWindow())
-	blocker, _ := f.startJob(task, mirrors)
-	task.ByteCount /= slotCount
+	start, blocker, task := f.now, f.fillWindow(mirrors), newPieceTask(f.link.computeWindow(f.now)/slotCount+1)
 	finishTimes := map[*Job]time.Time{blocker: start.Add(stallTime)}
 	var waiting []*Job
 	for ; f.now.Sub(start) < 45*time.Second; f.advance(10 * time.Millisecond) {
@@ -88,37 +142,16 @@ func TestOverloadedQueueWastesLittleOnReadsThatExpire(t *testing.T) {
 	}
 }
 
-func TestWindowAdmitsMorePiecesFromADistantServer(t *testing.T) {
-	for roundTrip, expected := range map[time.Duration]int{testRoundTrip: 4, 2 * nearRoundTrip: 7} {
-		f, actual := newFixtureWithoutSlowStart(), 0
-		f.AssumeRoundTrip("eu", roundTrip)
-		for range 32 {
-			_, step := f.startJob(newPieceTask(PieceSize), newMirrors("eu", 1))
-			actual += len(step.Start)
-		}
-		if actual != expected {
-			t.Errorf("roundTrip=%v: %d pieces started, expected %d", roundTrip, actual, expected)
-		}
-	}
-}
-
-func TestSlowResponsesDoNotDelayLaterPiecesOnAFastLink(t *testing.T) {
-	for capacity, isStartExpected := range map[float64]bool{500e6: true, 1e6: false} {
-		f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
-		f.AssumeRoundTrip("eu", testRoundTrip)
+func TestLargeReadIsPacedOnAFastLinkAndBoundedOnASlowOne(t *testing.T) {
+	const burstCount = burstBytes / PieceSize
+	for capacity, expected := range map[float64][3]int{500e6: {burstCount, 2 * burstCount, 64}, PieceSize: {2, 2, 2}} {
+		f := newFixtureWithoutSlowStart()
 		f.link.capacity, f.link.isMeasured = capacity, true
-		var jobs []*Job
-		for range f.link.computeWindow() / PieceSize {
-			job, _ := f.startJob(newPieceTask(PieceSize), mirrors)
-			jobs = append(jobs, job)
-		}
-		next, step := f.startJob(newPieceTask(PieceSize), mirrors)
-		f.advance(nearRoundTrip)
-		for _, job := range jobs {
-			job.Poll(f.now)
-		}
-		if actual := hasStart(next.Poll(f.now)); hasStart(step) || actual != isStartExpected {
-			t.Errorf("capacity=%g: started at once=%t and after a round trip=%t, expected false and %t", capacity, hasStart(step), actual, isStartExpected)
+		jobs := f.startLargeRead(64, newMirrors("eu", 1))
+		for index, duration := range []time.Duration{0, burstTime + time.Millisecond, 7 * burstTime} {
+			if actual := f.pollForAdmissions(jobs, duration); actual > expected[index]+1 || actual < expected[index]*3/4 {
+				t.Errorf("capacity=%g: admittedCount=%d after a further %v without a response, expected about %d", capacity, actual, duration, expected[index])
+			}
 		}
 	}
 }
@@ -153,9 +186,8 @@ func TestQueuesAtServersDoNotLowerTheReadersCapacity(t *testing.T) {
 
 func TestLookupDoesNotWaitBehindABacklogOfPieces(t *testing.T) {
 	f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
-	f.AssumeRoundTrip("eu", testRoundTrip) // Bytes from a near server count in full.
-	blocker, _ := f.startJob(newPieceTask(f.link.computeWindow()), mirrors)
-	for range 2 * f.link.computeWindow() / requestBytes {
+	blocker := f.fillWindow(mirrors)
+	for range 2 * f.link.computeWindow(f.now) / minShareBytes {
 		f.startJob(newPieceTask(100), mirrors)
 	}
 	f.advance(5 * time.Second)
@@ -163,5 +195,25 @@ func TestLookupDoesNotWaitBehindABacklogOfPieces(t *testing.T) {
 	blocker.Close(f.now)
 	if lookup.isQueued() || len(f.queue.waiting) == 0 {
 		t.Errorf("isQueued=%t beside waitingCount=%d jobs, expected the lookup to precede the backlog", lookup.isQueued(), len(f.queue.waiting))
+	}
+}
+
+func TestSmallReadsFromLateServersLeaveNoBacklog(t *testing.T) {
+	t.Parallel()
+	const readCount, interval, meanLatency = 16_000, time.Second / 800, time.Second
+	f, mirrors := newFixture(), newMirrors("eu", 300)
+	f.AssumeRoundTrip("eu", testRoundTrip)
+	answered := map[int][]*Attempt{}
+	for index := range readCount {
+		f.advance(interval)
+		for _, attempt := range answered[index] {
+			f.deliver(attempt)
+		}
+		_, step := f.startJob(newPieceTask(3000), mirrors[index%len(mirrors):][:1])
+		if !hasStart(step) {
+			t.Fatalf("read %d waits beside admittedBytes=%d, windowBytes=%d", index, f.queue.admittedBytes, f.link.computeWindow(f.now))
+		}
+		answerIndex := index + 1 + int(f.config.Random.ExpFloat64()*float64(meanLatency/interval))
+		answered[answerIndex] = append(answered[answerIndex], step.Start[0])
 	}
 }

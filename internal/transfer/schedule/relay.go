@@ -9,10 +9,8 @@ import (
 const (
 	// assumedRelayBytes stands for the size of a file, which only its lookup reveals.
 	assumedRelayBytes = PieceSize / 2
-	// A reader has a backlog once a job has waited for minBacklogDelay beyond its turn.
+	// A reader has a backlog once a small read has waited for minBacklogDelay.
 	minBacklogDelay = 100 * time.Millisecond
-	// The smallest window keeps the shared delay below maxRelayDelay, unless relayed bytes alone fill the link.
-	maxRelayDelay = 400 * time.Millisecond
 )
 
 // cacheTimeFactors multiply the predictions of the best-ranked caches. The first may have to fetch the file.
@@ -22,9 +20,9 @@ var cacheTimeFactors = [...]time.Duration{2, 16}
 // FindRelay returns the server of the reader's region that is predicted to send a small file first, or nil. That is
 // one of likelyHolders, or a usable cache that ranks first for key. A distant server would delay a large file's lookup.
 //
-// A reader with a backlog, or a long shared delay, gets nil, since relayed bytes arrive before their job is admitted.
+// A reader with a backlog gets nil, since relayed bytes arrive before their job is admitted.
 func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mirror) (best *Mirror) {
-	if waiting := s.queue.waiting; len(waiting) > 0 && now.Sub(waiting[0].turn) > minBacklogDelay || s.link.delay.value > maxRelayDelay {
+	if waiting := s.queue.waiting; len(waiting) > 0 && isSmall(waiting[0]) && now.Sub(waiting[0].startedAt) > minBacklogDelay {
 		return nil
 	}
 	isUsable := func(mirror *Mirror) bool {

@@ -34,7 +34,9 @@ type server struct {
 	roundTrip time.Duration
 	// lateAt is the time of the last header that took much longer.
 	lateAt time.Time
-	idle   connectionSet
+	// excusedDelay was attributed to the reader, and provenDelay by a [congestionCheck] to the server.
+	excusedDelay, provenDelay recentDelay
+	idle                      connectionSet
 	// runningCount is the number of requests that have not ended.
 	runningCount int
 	// pendingBytes have been requested and not received. receivedBytes only grows.

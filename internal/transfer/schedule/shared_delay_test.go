@@ -35,22 +35,21 @@ func TestDelayOfAllServersMovesNoReadToAnotherRegion(t *testing.T) {
 
 func TestOnlyARecentDelayOfAllServersShrinksTheWindow(t *testing.T) {
 	for _, test := range []struct {
-		lateCount, expectedCount int
-		idleTime                 time.Duration
+		lateCount                  int
+		idleTime                   time.Duration
+		recentBytes, expectedBytes int64
 	}{
-		{sharedDelayServerCount, 1, 0},
-		{sharedDelayServerCount - 1, maxBurstBytes / PieceSize, 0},
-		{sharedDelayServerCount, maxBurstBytes / PieceSize, 3 * testSharedDelay},
+		{sharedDelayServerCount, 0, 0, baseWindowBytes},
+		{sharedDelayServerCount, 0, 2 * baseWindowBytes, 2 * baseWindowBytes},
+		{sharedDelayServerCount - 1, 0, 0, maxWindowBytes},
+		{sharedDelayServerCount, 3 * testSharedDelay, 0, maxWindowBytes},
 	} {
 		f, mirrors := newDelayedFixture(test.lateCount)
 		f.advance(test.idleTime)
-		startedCount := 0
-		for range 20 {
-			_, step := f.startJob(newPieceTask(PieceSize), mirrors[:1])
-			startedCount += len(step.Start)
-		}
-		if startedCount < test.expectedCount || startedCount > 2*test.expectedCount {
-			t.Errorf("%+v: startedCount=%d", test, startedCount)
+		f.link.recordBytes(f.now, &server{}, test.recentBytes, 0)
+		f.startJob(newPieceTask(1), mirrors[:1])
+		if actual := f.link.computeWindow(f.now); actual != test.expectedBytes {
+			t.Errorf("%+v: windowBytes=%d", test, actual)
 		}
 	}
 }
@@ -77,9 +76,10 @@ func TestLateBodiesOfSeveralServersCongestTheReader(t *testing.T) {
 				f.deliver(step.Start[0])
 			}
 		}
+		f.link.capacity, f.link.isMeasured = 500e6, true
 		readPieces(testSharedDelay)
-		if actual := f.link.computeWindow() < minWindowBytes; actual != expected {
-			t.Errorf("serverCount=%d: window=%d, expected isReduced=%t", serverCount, f.link.computeWindow(), expected)
+		if actual := f.link.computeWindow(f.now) <= baseWindowBytes; actual != expected {
+			t.Errorf("serverCount=%d: window=%d, expected isReduced=%t", serverCount, f.link.computeWindow(f.now), expected)
 		}
 		if readPieces(10 * time.Millisecond); isCongested(&f.link) {
 			t.Errorf("serverCount=%d: lateShare=%.2f after timely bodies, expected no congestion", serverCount, f.link.loss.lateShare)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // modelledHolder answers after latency, and sends each body at rate bytes a second.
@@ -24,12 +22,20 @@ type modelledRead struct {
 func runSteadyReads(f *fixture, mirrors []Mirror, holders map[string]modelledHolder, interval, duration time.Duration) (latencies []time.Duration) {
 	const tick = 2 * time.Millisecond
 	var reads []modelledRead
+	var probes []Probe
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += tick {
 		if f.advance(tick); elapsed%interval == 0 {
 			task := newPieceTask(PieceSize)
 			task.Wake = func() {}
 			reads = append(reads, modelledRead{f.StartJob(f.now, task, mirrors), f.now})
 		}
+		probes = slices.DeleteFunc(probes, func(probe Probe) bool {
+			isAnswered := f.now.Sub(probe.server.probedAt) >= 2*holders[probe.server.region.name].latency
+			if isAnswered {
+				probe.Finish(f.now, Result{})
+			}
+			return isAnswered
+		})
 		reads = slices.DeleteFunc(reads, func(read modelledRead) bool {
 			for _, attempt := range slices.Clone(read.job.running) {
 				holder := holders[attempt.Mirror.Region]
@@ -43,9 +49,7 @@ func runSteadyReads(f *fixture, mirrors []Mirror, holders map[string]modelledHol
 				}
 			}
 			step := read.job.Poll(f.now)
-			for _, probe := range step.Probes {
-				probe.Finish(f.now, Result{})
-			}
+			probes = append(probes, step.Probes...)
 			if step.State != Complete {
 				return false
 			}
@@ -76,19 +80,17 @@ func measureMedianBesideSlowHolders(slowCount int, slow modelledHolder) time.Dur
 	return latencies[len(latencies)/2]
 }
 
-const maxMedianBesideSlowHolders = 250 * time.Millisecond
-
-func TestReaderLeavesThreeSlowHoldersForADistantOne(t *testing.T) {
-	for slowCount := 1; slowCount <= 3; slowCount++ {
-		for _, rate := range []float64{20e3, 300e3, 1e6, 2e6} {
-			if actual := measureMedianBesideSlowHolders(slowCount, modelledHolder{testRoundTrip, rate}); actual > maxMedianBesideSlowHolders {
-				t.Errorf("slowCount=%d rate=%.0f: median=%v, expected at most %v", slowCount, rate, actual, maxMedianBesideSlowHolders)
+func TestReaderLeavesSlowHoldersForADistantOne(t *testing.T) {
+	t.Parallel()
+	const maxMedian = 250 * time.Millisecond
+	for _, slowCount := range []int{1, 2, 3, 4, 7, 20} {
+		for _, slow := range []modelledHolder{
+			{testRoundTrip, 20e3}, {testRoundTrip, 300e3}, {testRoundTrip, 1e6}, {testRoundTrip, 2e6},
+			{70 * time.Millisecond, 20e3}, {70 * time.Millisecond, 300e3}, {500 * time.Millisecond, 60e6},
+		} {
+			if actual := measureMedianBesideSlowHolders(slowCount, slow); actual > maxMedian {
+				t.Errorf("slowCount=%d slow=%+v: median=%v, expected at most %v", slowCount, slow, actual, maxMedian)
 			}
 		}
 	}
-}
-
-func TestKnownIssueManySlowHoldersKeepAReader(t *testing.T) {
-	actual := measureMedianBesideSlowHolders(7, modelledHolder{testRoundTrip, 300e3})
-	knownissue.ExpectFailure(t, actual <= maxMedianBesideSlowHolders, "median=%v, expected at most %v", actual, maxMedianBesideSlowHolders)
 }
