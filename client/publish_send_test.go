@@ -64,6 +64,7 @@ func (c *slowChangeConnection) Write(data []byte) (int, error) {
 }
 
 func TestTimeoutStartsWhenTheChangeHasBeenSent(t *testing.T) {
+	t.Parallel()
 	mesh, _, _ := startWritableMesh(t, certifyChange)
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)

@@ -117,6 +117,7 @@ func TestFaultyFirstServerChangesNoResult(t *testing.T) {
 }
 
 func TestClientNeverReturnsToOlderEpoch(t *testing.T) {
+	t.Parallel()
 	mesh := apitest.Start(t, 2)
 	mesh.Publish(map[string][]byte{"file": []byte("old")})
 	isolateServers(mesh.Servers[0])

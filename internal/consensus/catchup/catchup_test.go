@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
@@ -140,21 +141,23 @@ func TestEmptyServerIsReadyOnlyWithTheNewestEpoch(t *testing.T) {
 
 func TestIsolatedServerIsReadyUnlessItIsEmpty(t *testing.T) {
 	t.Parallel()
-	empty := joinServer(t, newMesh(t), 0, ledgertest.Open(t, archive), nil).start(t)
-	time.Sleep(time.Second) // If empty were ever to become ready, it would do so first.
-	old := joinServer(t, newMesh(t), 0, newSource(t), nil).start(t)
-	sole := joinServer(t, newMesh(t), 0, ledgertest.Open(t, membershiptest.New(1, 1)), nil).start(t)
-	sole.waitUntilReady(t)
-	old.waitUntilReady(t)
-	if wakeup.IsClosed(empty.Ready()) {
-		t.Error("an empty server without peers is ready")
-	}
-	if oldErr, soleErr := old.Refresh(t.Context()), sole.Refresh(t.Context()); !errors.Is(oldErr, ErrNoPeer) || soleErr != nil {
-		t.Errorf("Refresh = %v when isolated and %v as the sole voter, expected ErrNoPeer and nil", oldErr, soleErr)
-	}
-	if actual, err := old.FindNewestEpoch(t.Context()); err != nil || actual != old.getEpoch() {
-		t.Errorf("FindNewestEpoch = %d, %v when isolated, expected the local epoch=%d", actual, err, old.getEpoch())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		empty := joinServer(t, newMesh(t), 0, ledgertest.Open(t, archive), nil).start(t)
+		time.Sleep(time.Second) // If empty were ever to become ready, it would do so first.
+		old := joinServer(t, newMesh(t), 0, newSource(t), nil).start(t)
+		sole := joinServer(t, newMesh(t), 0, ledgertest.Open(t, membershiptest.New(1, 1)), nil).start(t)
+		sole.waitUntilReady(t)
+		old.waitUntilReady(t)
+		if wakeup.IsClosed(empty.Ready()) {
+			t.Error("an empty server without peers is ready")
+		}
+		if oldErr, soleErr := old.Refresh(t.Context()), sole.Refresh(t.Context()); !errors.Is(oldErr, ErrNoPeer) || soleErr != nil {
+			t.Errorf("Refresh = %v when isolated and %v as the sole voter, expected ErrNoPeer and nil", oldErr, soleErr)
+		}
+		if actual, err := old.FindNewestEpoch(t.Context()); err != nil || actual != old.getEpoch() {
+			t.Errorf("FindNewestEpoch = %d, %v when isolated, expected the local epoch=%d", actual, err, old.getEpoch())
+		}
+	})
 }
 
 func TestTransferIsProportionalToTheDifference(t *testing.T) {
@@ -228,7 +231,9 @@ func TestFaultyPeerCostsOnlyTime(t *testing.T) {
 	for name, fault := range faults {
 		for _, faultyMethod := range []string{epochMethod, snapshotMethod, pagesMethod, ancestorsMethod} {
 			subtests.Go(func() {
-				t.Run(name+" "+faultyMethod, func(t *testing.T) { testFaultyPeer(t, faultyMethod, fault) })
+				t.Run(name+" "+faultyMethod, func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) { testFaultyPeer(t, faultyMethod, fault) })
+				})
 			})
 		}
 	}

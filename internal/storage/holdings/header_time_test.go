@@ -2,6 +2,7 @@ package holdings_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate/certificatetest"
@@ -9,13 +10,15 @@ import (
 )
 
 func TestHeaderTimeAloneDeletesNoRetiredObject(t *testing.T) {
-	h := newHarness(t).start()
-	retired := h.publish(1, 100)[0]
-	h.expirePins()
-	h.ledger.Retire("test", retired.ID.String())
-	proposal, err := h.ledger.BuildProposal(nil, time.Now().Add(2*h.config.Policy.RetentionPeriod))
-	require.ErrorIs(t, err, nil)
-	require.ErrorIs(t, h.ledger.Commit(certificatetest.Certify(h.ledger.Archive, h.ledger.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set), nil)
-	require.ErrorIs(t, h.Scrub(t.Context()), nil)
-	require.Equal(t, "stored", h.isStored(retired), true)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t).start()
+		retired := h.publish(1, 100)[0]
+		h.expirePins()
+		h.ledger.Retire("test", retired.ID.String())
+		proposal, err := h.ledger.BuildProposal(nil, time.Now().Add(2*h.config.Policy.RetentionPeriod))
+		require.ErrorIs(t, err, nil)
+		require.ErrorIs(t, h.ledger.Commit(certificatetest.Certify(h.ledger.Archive, h.ledger.Current().Checkpoint().VoterKeys, proposal.Header), proposal.Set), nil)
+		require.ErrorIs(t, h.Scrub(t.Context()), nil)
+		require.Equal(t, "stored", h.isStored(retired), true)
+	})
 }

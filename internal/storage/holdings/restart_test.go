@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -157,16 +158,18 @@ func TestRestartDoesNotExtendTheRetentionOfOrphans(t *testing.T) {
 }
 
 func TestRestartDoesNotExtendTheLifetimeOfSurplusCopies(t *testing.T) {
-	const surplusDelay = 20 * time.Millisecond
-	h, shards := startWithTwoShards(t, 20, 0, surplusDelay)
-	h.config.Policy.RetractionDelay = 0
-	restartAndEvict := func(isStillSafe bool) {
-		h.open()
-		h.SetReleasableShards(attestation.NewShardSet(0), func(content.ID) bool { return isStillSafe })
-		require.ErrorIs(t, h.EvictOnce(t.Context()), nil)
-	}
-	restartAndEvict(false)
-	time.Sleep(49 * surplusDelay)
-	restartAndEvict(true)
-	require.Equal(t, "deletedCount", len(h.listAbsent(shards[0])), len(shards[0]))
+	synctest.Test(t, func(t *testing.T) {
+		const surplusDelay = 20 * time.Millisecond
+		h, shards := startWithTwoShards(t, 20, 0, surplusDelay)
+		h.config.Policy.RetractionDelay = 0
+		restartAndEvict := func(isStillSafe bool) {
+			h.open()
+			h.SetReleasableShards(attestation.NewShardSet(0), func(content.ID) bool { return isStillSafe })
+			require.ErrorIs(t, h.EvictOnce(t.Context()), nil)
+		}
+		restartAndEvict(false)
+		time.Sleep(49 * surplusDelay)
+		restartAndEvict(true)
+		require.Equal(t, "deletedCount", len(h.listAbsent(shards[0])), len(shards[0]))
+	})
 }

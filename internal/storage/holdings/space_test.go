@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -36,45 +37,51 @@ func (h *harness) expirePins() {
 }
 
 func TestUncertifiedUploadIsDeletedByEpochAndNeverByTime(t *testing.T) {
-	h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = 10 * time.Millisecond }).start()
-	objects := h.newObjects(2, 100)
-	h.upload(objects...)
-	h.certify(objects[0])
-	h.ledger.Advance()
-	time.Sleep(2 * h.config.Policy.RetractionDelay) // Many runs of the collector.
-	require.ErrorIs(t, h.start().Scrub(t.Context()), nil)
-	require.Equal(t, "stored before the last valid epoch", h.isStored(objects[1]), true)
-	h.expirePins()
-	require.Equal(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{true, false})
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = 10 * time.Millisecond }).start()
+		objects := h.newObjects(2, 100)
+		h.upload(objects...)
+		h.certify(objects[0])
+		h.ledger.Advance()
+		time.Sleep(2 * h.config.Policy.RetractionDelay) // Many runs of the collector.
+		require.ErrorIs(t, h.start().Scrub(t.Context()), nil)
+		require.Equal(t, "stored before the last valid epoch", h.isStored(objects[1]), true)
+		h.expirePins()
+		require.Equal(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{true, false})
+	})
 }
 
 func TestRetiredBytesStayUntilAPurge(t *testing.T) {
-	h := newHarness(t).start()
-	objects := h.publish(3, 100)
-	h.ledger.Publish(map[string][]byte{"second path": h.contents[objects[2].ID]})
-	h.ledger.Retire("test", objects[0].ID.String(), objects[1].ID.String(), objects[2].ID.String())
-	h.expirePins()
-	require.ErrorIs(t, h.Scrub(t.Context()), nil)
-	require.Equal(t, "stored count", len(slices.DeleteFunc(slices.Clone(objects), h.isStored)), 0)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t).start()
+		objects := h.publish(3, 100)
+		h.ledger.Publish(map[string][]byte{"second path": h.contents[objects[2].ID]})
+		h.ledger.Retire("test", objects[0].ID.String(), objects[1].ID.String(), objects[2].ID.String())
+		h.expirePins()
+		require.ErrorIs(t, h.Scrub(t.Context()), nil)
+		require.Equal(t, "stored count", len(slices.DeleteFunc(slices.Clone(objects), h.isStored)), 0)
 
-	purge := membership.SignedChange{Change: membership.Change{Kind: membership.PurgeObjects, LastValidEpoch: 100, IDs: []signing.Hash{objects[0].ID, objects[2].ID}}}.Endorse(h.archive.ID, h.archive.AdminKey)
-	h.ledger.Advance(changeset.Change{Membership: &purge})
-	require.WaitUntil(t, waitTimeout, "the purged object is deleted", func() bool { return !h.isStored(objects[0]) })
-	h.expirePins()
-	require.Equal(t, "stored", [2]bool{h.isStored(objects[1]), h.isStored(objects[2])}, [2]bool{true, true})
+		purge := membership.SignedChange{Change: membership.Change{Kind: membership.PurgeObjects, LastValidEpoch: 100, IDs: []signing.Hash{objects[0].ID, objects[2].ID}}}.Endorse(h.archive.ID, h.archive.AdminKey)
+		h.ledger.Advance(changeset.Change{Membership: &purge})
+		require.WaitUntil(t, waitTimeout, "the purged object is deleted", func() bool { return !h.isStored(objects[0]) })
+		h.expirePins()
+		require.Equal(t, "stored", [2]bool{h.isStored(objects[1]), h.isStored(objects[2])}, [2]bool{true, true})
+	})
 }
 
 func TestRetentionIsMeasuredInCertifiedTime(t *testing.T) {
-	h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = time.Second }).start()
-	objects := h.publish(2, 100)
-	h.expirePins()
-	h.ledger.Retire("test", objects[0].ID.String())
-	time.Sleep(2100 * time.Millisecond)
-	require.ErrorIs(t, h.Scrub(t.Context()), nil)
-	require.Equal(t, "stored without a later epoch", h.isStored(objects[0]), true)
-	h.ledger.Advance()
-	require.ErrorIs(t, h.Scrub(t.Context()), nil)
-	require.Equal(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{false, true})
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = time.Second }).start()
+		objects := h.publish(2, 100)
+		h.expirePins()
+		h.ledger.Retire("test", objects[0].ID.String())
+		time.Sleep(2100 * time.Millisecond)
+		require.ErrorIs(t, h.Scrub(t.Context()), nil)
+		require.Equal(t, "stored without a later epoch", h.isStored(objects[0]), true)
+		h.ledger.Advance()
+		require.ErrorIs(t, h.Scrub(t.Context()), nil)
+		require.Equal(t, "stored", [2]bool{h.isStored(objects[0]), h.isStored(objects[1])}, [2]bool{false, true})
+	})
 }
 
 func TestFullServerKeepsItsClaimsAndAnswersAudits(t *testing.T) {
@@ -130,13 +137,15 @@ func TestOversizedObjectsCostNoOtherObjectItsClaim(t *testing.T) {
 }
 
 func TestWriteThatIsRefusedDespiteFreeSpaceMakesTheServerFullForAWhile(t *testing.T) {
-	h := newHarness(t, func(policy *membership.Policy) { policy.PassLifetime = 2 * time.Second }).start()
-	err := h.Store(t.Context(), slices.Values(h.newObjects(1, 100)), func(content.Object) (io.ReadCloser, error) {
-		return io.NopCloser(iotest.ErrReader(syscall.ENOSPC)), nil
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(policy *membership.Policy) { policy.PassLifetime = 2 * time.Second }).start()
+		err := h.Store(t.Context(), slices.Values(h.newObjects(1, 100)), func(content.Object) (io.ReadCloser, error) {
+			return io.NopCloser(iotest.ErrReader(syscall.ENOSPC)), nil
+		})
+		require.ErrorIs(t, err, objectstore.ErrFull)
+		require.Equal(t, "full", h.IsFull(), true)
+		require.WaitUntil(t, waitTimeout, "the server tries again", func() bool { return !h.IsFull() })
 	})
-	require.ErrorIs(t, err, objectstore.ErrFull)
-	require.Equal(t, "full", h.IsFull(), true)
-	require.WaitUntil(t, waitTimeout, "the server tries again", func() bool { return !h.IsFull() })
 }
 
 // loadSavedUsage opens a second service on a copy of the state file and the pins.
