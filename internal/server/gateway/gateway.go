@@ -57,6 +57,8 @@ type Config struct {
 	Usage usage.RecordFunc
 	// Tokens, if set, gives audits, repairs and saves their reserved bandwidth.
 	Tokens *objects.Tokens
+	// FormatSuspects, if set, returns the value of [download.SuspectsHeader].
+	FormatSuspects func() string
 	// TrustedProxies may name the client in X-Forwarded-For, which Fallback sees as RemoteAddr.
 	TrustedProxies []netip.Prefix
 	// Fallback serves every other route.
@@ -100,6 +102,7 @@ func New(config Config) (*Gateway, error) {
 	replica, _ := config.Catalog.(lookup.Replica)
 	g := &Gateway{Connections: limits.NewTable(spills), Reader: reader, Objects: &objects.Handler{
 		Replica: replica, Reader: reader, Local: config.Local, Tokens: config.Tokens, ServerID: config.ServerID, Memory: config.Memory, Fallback: config.Fallback, Usage: config.Usage,
+		FormatSuspects: config.FormatSuspects,
 	}}
 	files := plain.NewFiles(plain.Config{
 		Catalog: config.Catalog, Replica: replica, Reader: reader, ServerID: config.ServerID, HasHTTPSURL: httpwire.IsHTTPS(config.PublicURL), Redirects: config.Redirects, Usage: config.Usage,

@@ -281,6 +281,7 @@ func (n *node) buildGateway(s *Services) (err error) {
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
 		},
 		Bandwidth: s.bandwidth, Usage: s.meter.Record, FindTag: catalog.NewLedgerTagFinder(s.catalog),
+		FormatSuspects: func() string { return download.FormatSuspects(s.downloader) },
 	})
 	if err != nil {
 		return err

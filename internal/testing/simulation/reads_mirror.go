@@ -100,6 +100,7 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 	}
 	wait, isAdmitted := m.queue.Admit(now, response, attempt.MaxWait)
 	header := scheduling.Header{Load: scheduling.Load{Wait: wait, FreeRate: m.queue.FreeRate(now)}, IsRelayed: request.isRelayed}
+	header.Suspects = scheduling.ListSuspects(now, m.filler.scheduler)
 	if task.ByteCount > 0 && !request.isRelayed {
 		header.CopyCount = m.demand.RecordRead(now, scheduling.PieceRead{
 			Object: task.Object, PieceIndex: task.PieceIndex, ByteCount: request.size,

@@ -47,7 +47,7 @@ func (h *responseHeader) parseFields(getField func(name string) string) {
 	loadText := getField(LoadHeader)
 	load := ParseLoad(loadText)
 	h.Load, h.hasLoad = schedule.Load{Wait: min(load.Wait, maxReportedWait), FreeRate: load.FreeBytesPerSecond}, loadText != ""
-	h.IsFetching = getField(FetchingHeader) != ""
+	h.IsFetching, h.Suspects = getField(FetchingHeader) != "", parseSuspects(getField(SuspectsHeader))
 	if h.status == http.StatusTemporaryRedirect {
 		h.location = getField("Location")
 	}

@@ -49,6 +49,8 @@ type Header struct {
 	IsRelayed bool
 	// CopyCount is the number of caches in the reader's region that should share the piece.
 	CopyCount int
+	// Suspects holds at most MaxSuspectCount servers.
+	Suspects []Suspect
 }
 
 // Attempt is one request of a job to one server. Its exported fields do not change after the poll
@@ -76,6 +78,8 @@ type Attempt struct {
 	load                                       Load
 	// isProvenSlow means that a [congestionCheck] was on time while this response was late.
 	isProvenSlow bool
+	// isDoubted means that it asks a suspect, and so counts as on schedule only once its body has begun.
+	isDoubted bool
 	// transferTime is the predicted time from the header to the last byte, and slowStartTime the least that TCP needs.
 	transferTime, slowStartTime time.Duration
 	// usefulBytes is the part of receivedBytes that extended the job's verified prefix.
@@ -96,6 +100,7 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
 		needsConnection: len(source.idle) == 0, windowBytes: s.predictWindow(source), pendingBytes: j.countRemainingBytes(),
 	}
+	started.isDoubted = !j.isLookup() && j.task.batch == nil && s.suspects.isSuspect(now, source) && s.budget.balance+computeCredit(now.Add(fullCreditAge), j) >= 0
 	// An earlier wait is left out of it, since the header brings this request's own. So is a low measured rate, or a server that trickles would never be late.
 	ownTime := computeTransferTime(source.pendingBytes+started.pendingBytes, source.predictBulkRate(now))
 	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), ownTime, maxUncheckedTime)
@@ -145,6 +150,7 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	if j.task.batch != nil {
 		s.bulk.recordLatency(now, source, now.Sub(a.sentAt))
 	}
+	s.suspects.recordReports(now, header.Suspects)
 	source.respondedAt, source.failure = now, nil
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
 	a.respondedAt, a.progressAt, a.load, a.isFetching, a.isRacing = now, now, header.Load, header.IsFetching, false
@@ -236,6 +242,9 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	}
 	if result.Outcome == Delivered {
 		source.failure = nil
+		if !j.isLookup() {
+			source.deliveredAt = now
+		}
 		if result.IsUnconfirmed {
 			source.unconfirmedUntil = now.Add(unconfirmedDuration)
 		}
@@ -250,6 +259,9 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		return
 	}
 	j.scheduler.statistics.FailureCount++
+	if result.Outcome >= Invalid && !a.isFetching {
+		j.scheduler.suspects.recordFailure(now, source)
+	}
 	if j.verifiedBytes > 0 && len(j.running) == 0 {
 		j.scheduler.releaseWindow(now, j, j.windowShare) // A blocked output may prevent the next poll.
 	}

@@ -65,6 +65,7 @@ type Probe struct {
 	// NeedsConnection means that any idle connection to the server may be dead.
 	NeedsConnection bool
 	server          *server
+	suspects        *suspectTable
 	// windowBytes is the TCP window of a new connection.
 	windowBytes int64
 }
@@ -79,7 +80,7 @@ func appendFallbackProbe(probes []Probe, now time.Time, job *Job) []Probe {
 	var fallback *server
 	bestTime, region := never, s.Region()
 	for _, next := range job.candidates {
-		if holder := next.server; next.isListed && next.runningCount == 0 && holder.region.name != region && holder.isHealthy(now) {
+		if holder := next.server; next.isListed && next.runningCount == 0 && holder.region.name != region && s.suspects.isReliable(now, holder) {
 			if requestTime := job.predictRequestTime(now, holder, largestWindowBytes); requestTime < bestTime {
 				fallback, bestTime = holder, requestTime
 			}
@@ -109,7 +110,7 @@ func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, i
 	timeout := max(minProbeTimeout, unresponsiveFactor*s.computeResponseTimeout(target, true))
 	return append(probes, Probe{
 		URL: target.url, Timeout: min(timeout, s.config.StallTimeout), NeedsConnection: target.isDown() || len(target.idle) == 0,
-		server: target, windowBytes: s.initialWindowBytes,
+		server: target, suspects: &s.suspects, windowBytes: s.initialWindowBytes,
 	})
 }
 
@@ -129,6 +130,7 @@ func (p Probe) Finish(now time.Time, result Result) {
 		return
 	}
 	target.recordFailure(now, target.probedAt, result)
+	p.suspects.recordFailure(now, target)
 	target.nextProbeAt = now.Add(min(max(now.Sub(target.downSince)/4, minProbeInterval), maxProbeInterval))
 }
 

@@ -29,6 +29,10 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 	s := a.job.scheduler
 	s.link.check.recordProgress(now, a)
 	deadline := a.computeResponseDeadline()
+	if a.isDoubted && a.receivedBytes < minStreamBytes && now.Before(deadline) {
+		*wakeAt = minTime(*wakeAt, deadline)
+		return
+	}
 	if a.hasResponse() {
 		outlook.respondingCount++
 		deadline = a.computeTransferDeadline(now)
@@ -93,6 +97,9 @@ func (a *Attempt) isSilent(now, deadline time.Time) bool {
 func (a *Attempt) recordOvertaking(now time.Time, winner *Attempt) {
 	lastActivity := maxTime(a.sentAt, a.server.respondedAt)
 	switch {
+	case isBodyMissing(now, a):
+		a.server.recordIncomplete(now, a.startedAt)
+		a.job.scheduler.suspects.recordFailure(now, a.server)
 	case !winner.startedAt.After(a.startedAt):
 	case a.hasResponse():
 		if a.usefulBytes == 0 && now.Sub(a.respondedAt) > a.load.Wait {
@@ -101,6 +108,12 @@ func (a *Attempt) recordOvertaking(now time.Time, winner *Attempt) {
 	case winner.startedAt.After(lastActivity) && now.Sub(lastActivity) >= a.computeResponseDeadline().Sub(a.sentAt):
 		a.server.markDown(now, errNoResponse)
 	}
+}
+
+// isBodyMissing reports whether a has no bytes of a piece that its server has, long after its header and its reported wait.
+func isBodyMissing(now time.Time, a *Attempt) bool {
+	hasNoBody := a.hasResponse() && a.usefulBytes == 0 && a.receivedBytes < minStreamBytes && !a.isFetching && !a.job.isLookup()
+	return hasNoBody && now.Sub(a.respondedAt) > 2*waitFactor*a.load.Wait+a.job.scheduler.computeResponseTimeout(a.server, false)
 }
 
 // computeTransferDeadline returns the time from which a response is slow. One that the reader's

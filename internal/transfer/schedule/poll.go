@@ -35,7 +35,7 @@ type forecast struct {
 // Poll returns what the job does at now. The caller polls again at Step.WakeAt, and after Task.Wake.
 func (j *Job) Poll(now time.Time) Step {
 	if j.neededCount <= 0 {
-		return Step{State: Complete}
+		return Step{State: Complete, Probes: listConfirmationProbes(now, j)}
 	}
 	if j.task.Read.refusal != nil {
 		return Step{State: Exhausted}
@@ -95,6 +95,9 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 		}
 		started := j.startAttempt(now, best.candidate, step)
 		started.reservedBytes, started.MaxWait = outlook.hedgeBytes, j.computeMaxWait(now, best, second)
+		if started.isDoubted {
+			continue
+		}
 		outlook.timelyCount++
 		if isHedge {
 			s.statistics.HedgeCount++

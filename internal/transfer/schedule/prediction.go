@@ -29,7 +29,7 @@ func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration 
 	if target.isCache && j.copyCount == 0 && !target.isListed {
 		total += j.predictFetchTime(now, source) + source.predictDelayOfOthers(now, j.countRemainingBytes())
 	}
-	if isOverdue(now, source) {
+	if isOverdue(now, source) || (source.runningCount > 0 && s.suspects.isSuspect(now, source)) {
 		total += minUnresponsiveTime
 	}
 	total += j.predictRequestTime(now, source, windowBytes)
@@ -47,7 +47,7 @@ func (j *Job) predictRequestTime(now time.Time, source *server, windowBytes int6
 func (j *Job) predictFetchTime(now time.Time, cache *server) time.Duration {
 	fetchTime := maxUncheckedTime
 	for _, next := range j.candidates {
-		if holder := next.server; next.isListed && !next.isExhausted && holder.isHealthy(now) && holder.region != cache.region {
+		if holder := next.server; next.isListed && !next.isExhausted && j.scheduler.suspects.isReliable(now, holder) && holder.region != cache.region {
 			fetchTime = min(fetchTime, j.predictRequestTime(now, holder, largestWindowBytes))
 		}
 	}

@@ -26,7 +26,7 @@ func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mir
 		return nil
 	}
 	isUsable := func(mirror *Mirror) bool {
-		return mirror.Verified && !s.isBlocked(mirror) && s.findServer(mirror).isHealthy(now)
+		return mirror.Verified && !s.isBlocked(mirror) && s.suspects.isReliable(now, s.findServer(mirror))
 	}
 	bestTime, region := never, s.Region()
 	factors := cacheTimeFactors[:]

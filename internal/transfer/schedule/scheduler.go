@@ -89,6 +89,7 @@ type Scheduler struct {
 	congestion congestion
 	searches   searchTable
 	spreads    spreadTable
+	suspects   suspectTable
 	statistics Statistics
 	// initialWindowBytes is the TCP window of the last new connection.
 	initialWindowBytes int64
@@ -152,7 +153,7 @@ func (s *Scheduler) findServer(mirror *Mirror) *server {
 		if len(s.servers) >= maxServerCount {
 			clear(s.servers)
 		}
-		known = &server{url: mirror.URL, region: s.distances.findRegion(mirror.Region)}
+		known = &server{url: mirror.URL, urlHash: hashURL(mirror.URL), region: s.distances.findRegion(mirror.Region)}
 		s.servers[mirror.URL] = known
 	}
 	if mirror.Region != "" && mirror.Region != known.region.name {

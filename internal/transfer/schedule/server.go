@@ -26,8 +26,9 @@ const (
 
 // server is one entry of the health table.
 type server struct {
-	url    string
-	region *region
+	url     string
+	urlHash uint32
+	region  *region
 	// linkRate is the stated link in bytes a second, or 0.
 	linkRate float64
 	// roundTrip follows the shortest recent times from a request to its header. It is 0 until measured.
@@ -74,6 +75,8 @@ type server struct {
 	incompleteCount int
 	incompleteAt    time.Time
 	distrustedUntil time.Time
+	// failedAt is the end of its last failed request or probe, and deliveredAt that of its last complete piece.
+	failedAt, deliveredAt time.Time
 	// unconfirmedUntil is unconfirmedDuration after its last result with [Result.IsUnconfirmed], and behindUntil after that with [Result.IsBehind].
 	unconfirmedUntil, behindUntil time.Time
 }

@@ -130,7 +130,7 @@ func (j *Job) addCaches(now time.Time) {
 			j.candidates = append(j.candidates, &candidate{mirror: cache, server: source, tier: verifiedTier})
 		}
 		j.candidates[index].isCache = true
-		if source.isHealthy(now) {
+		if s.suspects.isReliable(now, source) {
 			usableCount++
 		}
 	}

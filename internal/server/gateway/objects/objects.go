@@ -32,6 +32,8 @@ type Handler struct {
 	Memory   *bandwidth.Memory
 	// Fallback answers lookups.
 	Fallback http.Handler
+	// FormatSuspects, if set, returns the value of [download.SuspectsHeader].
+	FormatSuspects func() string
 
 	demand schedule.Demand
 	disk   diskMonitor
@@ -47,6 +49,7 @@ func (h *Handler) ServeObject(r *httpserver.Request, idText string) error {
 	if err != nil {
 		return err
 	}
+	addSuspects(r, h.FormatSuspects)
 	diskWait := h.disk.predictWait(h.Reader, query.Object, query.Span)
 	err = h.admitObjectRead(r, &query, file, diskWait)
 	h.recordDemand(r, &query, err != nil)
@@ -54,6 +57,15 @@ func (h *Handler) ServeObject(r *httpserver.Request, idText string) error {
 		return err
 	}
 	return h.sendSpan(r, spanResponse{file: file, span: query.Span, mayFetch: query.SpreadWidth > 0 && file.Path != "", waitsForDisk: diskWait > 0, hasToken: query.Token.Text != ""})
+}
+
+func addSuspects(r *httpserver.Request, formatSuspects func() string) {
+	if formatSuspects == nil {
+		return
+	}
+	if text := formatSuspects(); text != "" {
+		r.AddHeader(download.SuspectsHeader, text)
+	}
 }
 
 // checkObjectQuery compares query with the local manifest, and adds its epoch to

@@ -25,6 +25,7 @@ func (h *Handler) ServeQuery(r *httpserver.Request, _ string) error {
 	}
 	defer body.Release()
 	response.body = nil
+	addSuspects(r, h.FormatSuspects)
 	if response.status == http.StatusOK && body.File == nil && h.relayAfterAnswer(r, body.Data) {
 		return nil
 	}

@@ -1,0 +1,3 @@
+# Sharing failures between readers
+
+A model did this work, and the tests.
