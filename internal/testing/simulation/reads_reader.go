@@ -66,7 +66,7 @@ func (r *reader) readFile(object content.Object, lookupMirrors []scheduling.Mirr
 	w := r.world
 	record := readRecord{startedAt: w.now, size: object.Size, region: r.region, isOneShot: isOneShot}
 	var traces []scheduling.RequestTrace
-	task := scheduling.Task{Waits: true}
+	task := scheduling.Task{Waits: true, MaySplit: true}
 	if w.onRead != nil {
 		task.Trace = func(trace scheduling.RequestTrace) { traces = append(traces, trace) }
 	}
@@ -303,7 +303,16 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 // computeWindowTime returns when slow start lets the granted bytes leave.
 func (q *readRequest) computeWindowTime() time.Duration {
 	q.firstGrantAt = cmp.Or(q.firstGrantAt, q.mirror.world.now)
-	return q.firstGrantAt + time.Duration(float64(q.roundTrip)*math.Log2(1+float64(q.sentBytes)/float64(q.windowBytes)))
+	// A window leaves in a third of its round trip.
+	roundCount, fraction := math.Modf(math.Log2(1 + float64(q.sentBytes)/float64(q.windowBytes*q.countConnections())))
+	return q.firstGrantAt + time.Duration(float64(q.roundTrip)*(roundCount+fraction/3))
+}
+
+func (q *readRequest) countConnections() int64 {
+	if q.attempt.IsSplit {
+		return 2
+	}
+	return 1
 }
 
 // watchStall checks every second, since a pending event keeps the whole read in memory.
@@ -387,7 +396,10 @@ func (q *readRequest) finish(outcome scheduling.Outcome) {
 	}
 	if outcome == scheduling.Delivered || outcome == scheduling.Busy {
 		idle := q.job.reader.idleWindows
-		idle[q.mirror] = append(idle[q.mirror], max(q.windowBytes, min(q.windowBytes+q.receivedBytes, 2*q.receivedBytes, maxWindowBytes)))
+		byteCount := q.receivedBytes / q.countConnections()
+		for range q.countConnections() {
+			idle[q.mirror] = append(idle[q.mirror], max(q.windowBytes, min(q.windowBytes+byteCount, 2*byteCount, maxWindowBytes)))
+		}
 		slices.Sort(idle[q.mirror])
 	}
 	q.attempt.Finish(q.job.reader.world.getTime(), result)

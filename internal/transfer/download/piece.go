@@ -16,6 +16,8 @@ type piece struct {
 	// output, if set, receives the bytes, on the goroutine of fetch, in parts of at least outputBytes.
 	output      func(source *spanResponse, offset int64, groups []byte) error
 	outputBytes int64
+	// needsWholeProof means that output uses the first response's proof for all of span.
+	needsWholeProof bool
 	// writtenEnd is the offset in the object up to which the bytes have been passed on.
 	writtenEnd int64
 	// reportedEnd is the offset up to which Request.OnProgress has been called.
@@ -48,6 +50,7 @@ func (p *piece) newPlan() jobPlan {
 		mirrors: r.listMirrors(), send: p.sendRequest, onStep: p.handleStep,
 		mayRunInline: p.span.Length < p.outputBytes, // handleStep then never calls the output.
 	}
+	plan.task.MaySplit = !p.needsWholeProof && !r.IsRepair && r.PublisherKey == nil // A token is valid for one offset.
 	if r.Relay != nil && p.span.Length == r.Object.Size && !r.Relay.isClaimed.Load() {
 		plan.task.PreferredURL, plan.mirrors = r.Relay.Mirror.URL, append([]Mirror{r.Relay.Mirror}, r.Mirrors...)
 	}
@@ -86,17 +89,11 @@ func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
 	if p.read.OnProgress != nil {
 		response.wakeBytes = content.GroupSize
 	}
-	d.mutex.Lock()
-	p.responses = append(p.responses, response)
-	d.mutex.Unlock()
-	var err error
-	if relay := p.read.Relay; relay.claimFor(call.Mirror, &response.query) {
-		err = relay.readResponse(ctx, call, response.readResponse)
-	} else {
-		request := &claimingRequest{&response.query, []*countClaim{&p.count}}
-		err = call.get(ctx, request, response.readResponse)
-		request.releaseIfUnserved(err)
+	send := sendWholeRequest
+	if call.attempt.IsSplit {
+		send = sendSplitRequest
 	}
+	err := send(ctx, p, response)
 	if err == nil {
 		return schedule.Result{}
 	}
@@ -105,6 +102,20 @@ func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
 	defer d.mutex.Unlock()
 	p.isCalledRetired = p.isCalledRetired || errors.Is(err, ErrRetired)
 	return classifyError(err)
+}
+
+func sendWholeRequest(ctx context.Context, p *piece, response *spanResponse) error {
+	p.read.downloader.mutex.Lock()
+	p.responses = append(p.responses, response)
+	p.read.downloader.mutex.Unlock()
+	call := response.call
+	if relay := p.read.Relay; relay.claimFor(call.Mirror, &response.query) {
+		return relay.readResponse(ctx, call, response.readResponse)
+	}
+	request := &claimingRequest{&response.query, []*countClaim{&p.count}}
+	err := call.get(ctx, request, response.readResponse)
+	request.releaseIfUnserved(err)
+	return err
 }
 
 // reportWrongBytes calls Options.OnWrongBytes if err, the result of a request to mirror, is a failed verification.
@@ -121,7 +132,9 @@ func (p *piece) handleStep(state schedule.State) error {
 	d.mutex.Lock()
 	isCalledRetired, verifiedEnd := p.isCalledRetired, p.span.Offset
 	for _, response := range p.responses {
-		verifiedEnd = max(verifiedEnd, response.query.Span.Offset+response.verifiedBytes)
+		if response.verifiedBytes > 0 {
+			verifiedEnd = max(verifiedEnd, response.query.Span.Offset+response.verifiedBytes)
+		}
 	}
 	d.mutex.Unlock()
 	if p.read.OnProgress != nil && verifiedEnd > max(p.reportedEnd, p.span.Offset) {

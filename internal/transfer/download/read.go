@@ -156,7 +156,7 @@ func (d *Downloader) ReadWithProof(ctx context.Context, request Request, output 
 	defer finish()
 	only := r.newPiece(r.Offset)
 	defer only.release()
-	only.outputBytes = 4 * content.GroupSize
+	only.outputBytes, only.needsWholeProof = 4*content.GroupSize, true
 	only.output = func(source *spanResponse, offset int64, groups []byte) (err error) {
 		if offset == only.span.Offset {
 			_, err = output.Write(source.proof.data)

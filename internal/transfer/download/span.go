@@ -18,6 +18,8 @@ type spanResponse struct {
 	query ObjectQuery
 	// wakeBytes, if not 0, wakes the job after each such number of verified bytes.
 	wakeBytes int64
+	// halves is nil unless the response is one half of a split request.
+	halves *[2]*spanResponse
 
 	proof, buffer *buffer
 	// verifiedBytes is the length of the verified prefix of buffer. The Downloader's mutex guards it.
@@ -98,7 +100,7 @@ func (s *spanResponse) readGroups(body io.Reader, verifier *content.SpanVerifier
 		verifiedBytes += intactBytes
 		s.call.updateAttempt(func(now time.Time) {
 			s.verifiedBytes = verifiedBytes
-			s.call.attempt.RecordBytes(now, int64(count), verifiedBytes)
+			s.call.attempt.RecordBytes(now, int64(count), countVerifiedPrefix(s))
 		})
 		if verifyError != nil {
 			return &wrongBytesError{span.Offset + verifiedBytes, verifyError}

@@ -67,6 +67,8 @@ type Attempt struct {
 	ReadBytes int64
 	// Region is the reader's region.
 	Region string
+	// IsSplit asks for the two halves of the bytes at once, on two new connections. The caller reports them as one response.
+	IsSplit bool
 
 	job       *Job
 	candidate *candidate
@@ -104,7 +106,7 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	// An earlier wait is left out of it, since the header brings this request's own. So is a low measured rate, or a server that trickles would never be late.
 	ownTime := computeTransferTime(source.pendingBytes+started.pendingBytes, source.predictBulkRate(now))
 	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), ownTime, maxUncheckedTime)
-	started.slowStartTime = source.predictSlowStart(started.pendingBytes, started.windowBytes)
+	started.slowStartTime, started.IsSplit = source.predictSlowStart(started.pendingBytes, started.windowBytes), shouldSplit(j, target)
 	if j.task.Read.ByteCount > PieceSize {
 		started.ReadBytes = j.task.Read.ByteCount
 	}
@@ -251,7 +253,12 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		if !j.task.MayRelay { // The rest of that response may still fail.
 			source.failureCount, source.incompleteCount = 0, 0
 		}
-		source.idle.addUsed(a.windowBytes, a.receivedBytes)
+		if a.IsSplit {
+			source.idle.addUsed(a.windowBytes, a.receivedBytes/2)
+			source.idle.addUsed(a.windowBytes, a.receivedBytes/2)
+		} else {
+			source.idle.addUsed(a.windowBytes, a.receivedBytes)
+		}
 		j.neededCount--
 		for _, rival := range j.running {
 			rival.recordOvertaking(now, a)

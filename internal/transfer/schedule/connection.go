@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -16,6 +17,9 @@ const (
 	// largestWindowBytes is the reader's receive buffer.
 	largestWindowBytes = 2 * PieceSize
 	maxIdleCount       = 64
+	// A split saves one round trip for a further connection and request, which pays from minSplitRoundTrip and minSplitBytes.
+	minSplitRoundTrip = 60 * time.Millisecond
+	minSplitBytes     = 128 << 10
 )
 
 // connectionSet estimates the TCP window of each idle connection to one server, in ascending order.
@@ -39,6 +43,16 @@ func (s *Scheduler) predictWindow(target *server) int64 {
 		return s.initialWindowBytes
 	}
 	return target.idle[len(target.idle)-1]
+}
+
+// shouldSplit reports whether slow start would delay the next request of job to target, which two new connections
+// shorten by a round trip. On a link that needs a round trip for those bytes anyway, they would only compete. See journal/distant-holders.md.
+func shouldSplit(job *Job, target *candidate) bool {
+	s, source, byteCount := job.scheduler, target.server, job.countRemainingBytes()
+	isAllowed := job.task.MaySplit && job.task.batch == nil && job.task.PreferredURL != source.url
+	roundTrip := cmp.Or(source.roundTrip, source.region.roundTrip)
+	return isAllowed && len(source.idle) == 0 && roundTrip >= minSplitRoundTrip && byteCount > max(s.initialWindowBytes, minSplitBytes) &&
+		s.link.isMeasured && !isCongested(&s.link) && computeTransferTime(byteCount, s.link.capacity) < roundTrip
 }
 
 // countSetupRoundTrips returns the round trips before a new connection can carry a request.

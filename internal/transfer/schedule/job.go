@@ -52,6 +52,8 @@ type Task struct {
 	Waits bool
 	// MayRelay marks a lookup whose answer may be followed by the file's bytes, which another job reads.
 	MayRelay bool
+	// MaySplit means that the caller supports [Attempt.IsSplit].
+	MaySplit bool
 	// CanLocate means that the caller answers [Step.Locate].
 	CanLocate bool
 	// PreferredURL, if it is among the mirrors, is asked first.

@@ -1,0 +1,88 @@
+package download
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
+)
+
+// splitObjectBytes is above the initial TCP window of loopback, and its last group is short.
+const splitObjectBytes = PieceSize - 1000
+
+// newSplittingDownloader returns a Downloader that has measured its link, and takes the region "us" for distant.
+func newSplittingDownloader(t *testing.T) *Downloader {
+	downloader, large := newTestDownloader(t, Options{HedgeDelay: time.Minute}), newTestObject(16*PieceSize)
+	_, err := downloader.Read(t.Context(), Request{Object: large.Object, Mirrors: []Mirror{large.startMirror(t, sendBody).Mirror}}, io.Discard)
+	require.NoError(t, err)
+	downloader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.AssumeRoundTrip("us", time.Second) })
+	return downloader
+}
+
+func isSecondHalf(request *http.Request) bool { return request.URL.Query().Get("offset") != "0" }
+
+func TestSplitRequestDeliversItsHalvesInOrderAndCountsBoth(t *testing.T) {
+	object, secondSent := newTestObject(splitObjectBytes), make(chan struct{})
+	var mutex sync.Mutex
+	var marks []string
+	distant := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		mutex.Lock()
+		marks = append(marks, request.Header.Get(usage.UncountedHeader))
+		mutex.Unlock()
+		if isSecondHalf(request) {
+			defer close(secondSent)
+		} else {
+			select {
+			case <-secondSent:
+			case <-request.Context().Done():
+			}
+		}
+		sendBody(writer, request, body)
+	})
+	distant.Region = "us"
+	var output bytes.Buffer
+	_, err := newSplittingDownloader(t).Read(t.Context(), Request{Object: object.Object, Mirrors: []Mirror{distant.Mirror}}, &output)
+	require.NoError(t, err)
+	if !bytes.Equal(output.Bytes(), object.data) || !slices.Equal(marks, []string{"", ""}) {
+		t.Errorf("byteCount=%d marks=%q, expected the object from two counted requests", output.Len(), marks)
+	}
+}
+
+func TestReadSurvivesTheFailureOfEitherHalf(t *testing.T) {
+	object := newTestObject(splitObjectBytes)
+	for name, fail := range map[string]behavior{"wrong": flipLastByte, "truncated": truncateBody, "refused": sendStatus(http.StatusNotFound)} {
+		for _, failsSecond := range []bool{false, true} {
+			distant := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+				if isSecondHalf(request) == failsSecond {
+					fail(writer, request, body)
+				} else {
+					sendBody(writer, request, body)
+				}
+			})
+			distant.Region = "us"
+			mirrors := []Mirror{distant.Mirror, object.startMirror(t, sendBody).asUnverified()}
+			var output bytes.Buffer
+			_, err := newSplittingDownloader(t).Read(t.Context(), Request{Object: object.Object, Mirrors: mirrors}, &output)
+			if err != nil || !bytes.Equal(output.Bytes(), object.data) {
+				t.Errorf("%s, failsSecond=%t: byteCount=%d err=%v, expected the object", name, failsSecond, output.Len(), err)
+			}
+		}
+	}
+}
+
+func TestCacheFillIsNotSplit(t *testing.T) {
+	object := newTestObject(splitObjectBytes)
+	distant := object.startMirror(t, sendBody)
+	distant.Region = "us"
+	require.NoError(t, newSplittingDownloader(t).ReadWithProof(t.Context(), Request{Object: object.Object, Mirrors: []Mirror{distant.Mirror}}, io.Discard))
+	if actual := distant.requestCount.Load(); actual != 1 {
+		t.Errorf("requestCount=%d, expected 1, whose proof covers the piece", actual)
+	}
+}
