@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/golden"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const gapShardBits, gapEpochCount = 10, 8
@@ -98,9 +99,7 @@ func TestIntersectionRetainsWhatBothInventoriesCover(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := drawInventory(t), drawInventory(t)
 		both := a.Intersect(&b, shardBits)
-		if err := both.validate(); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, both.validate())
 		for firstByte := range 256 {
 			id := content.ID{byte(firstByte)}
 			if actual := both.Covers(id, 1, shardBits); actual != (a.Covers(id, 1, shardBits) && b.Covers(id, 1, shardBits)) {

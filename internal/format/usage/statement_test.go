@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func encodeDay(counts map[string]Counts) []byte {
@@ -68,9 +69,7 @@ func TestDataSetsPastTheLimitCountAsNone(t *testing.T) {
 	}
 	statement.AppendDay(counts)
 	parsed, err := ParseStatement(signing.Encode(statement), 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	actual := map[string]int64{}
 	err = parsed.VisitRows(0, func(index int, counts Counts) { actual[parsed.DataSets[index]] += counts.DownloadCount })
 	if err != nil || len(actual) != 50_001 || actual[NoDataSet] != 2 {

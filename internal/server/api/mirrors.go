@@ -24,7 +24,7 @@ func (h *Handler) addMirrors(answer *protocol.Answer, query protocol.Query, trac
 		unaudited = listUnauditedShards(snapshot, snapshot.Members.ResolvePolicy(h.config.Ledger.Genesis().Policy))
 	}
 	for _, status := range snapshot.Servers {
-		mirror := h.describeMirror(snapshot, status)
+		mirror := h.describeMirror(status)
 		if shards := unaudited[placement.ServerIndex(status.Index)]; query.WithHolderMap && (status.State == audit.Verified || len(shards) > 0) {
 			answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: protocol.EncodeShards(status.Audited.Shards.With(shards...).All())})
 		}
@@ -62,13 +62,8 @@ func listUnauditedShards(snapshot *audit.Snapshot, policy membership.Policy) map
 	return shards
 }
 
-// DescribeMirror returns what readers are told about a server of snapshot.
-func DescribeMirror(_ *audit.Snapshot, status *audit.ServerStatus) protocol.Mirror {
-	return status.DescribeMirror()
-}
-
-func (h *Handler) describeMirror(snapshot *audit.Snapshot, status *audit.ServerStatus) protocol.Mirror {
-	mirror := DescribeMirror(snapshot, status)
+func (h *Handler) describeMirror(status *audit.ServerStatus) protocol.Mirror {
+	mirror := status.DescribeMirror()
 	if status.Key == h.config.ServerKey {
 		mirror.URL = h.config.PublicURL // Known before the first attestation.
 	}
@@ -85,7 +80,7 @@ func (h *Handler) FindMirrors(id content.ID, addedEpoch uint64) []protocol.Mirro
 	policy := snapshot.Members.ResolvePolicy(h.config.Ledger.Genesis().Policy)
 	mirrors := make([]protocol.Mirror, 0, policy.HolderCount)
 	add := func(status *audit.ServerStatus, isLikelyHolder, allowsSibling bool) {
-		mirror := h.describeMirror(snapshot, status)
+		mirror := h.describeMirror(status)
 		mirror.Verified = mirror.Verified && isLikelyHolder
 		isListed := slices.ContainsFunc(mirrors, func(other protocol.Mirror) bool {
 			return other.ID == mirror.ID || other.Operator == mirror.Operator && !allowsSibling

@@ -20,9 +20,8 @@ type regionCaches struct {
 
 // DescribeLink returns the region and link rate of this server.
 func (h *Handler) DescribeLink() protocol.Link {
-	snapshot := h.config.Snapshot()
-	if status := snapshot.Find(h.config.ServerKey); status != nil {
-		return DescribeMirror(snapshot, status).Link
+	if status := h.config.Snapshot().Find(h.config.ServerKey); status != nil {
+		return status.DescribeMirror().Link
 	}
 	return protocol.Link{}
 }
@@ -39,7 +38,7 @@ func (h *Handler) addRouting(answer *protocol.Answer, trace *protocol.Trace) {
 			routing.Distances = h.config.MeasureDistances(caches)
 		}
 		for _, cache := range selectPieceCaches(caches[link.Region], object, routing.CopyCount) {
-			routing.Caches = append(routing.Caches, h.describeMirror(snapshot, snapshot.Find(cache.ID)))
+			routing.Caches = append(routing.Caches, h.describeMirror(snapshot.Find(cache.ID)))
 		}
 	} else if len(trace.Entries) == 1 && trace.Entries[0].IsLive() {
 		object := trace.Entries[0].Object
@@ -77,7 +76,7 @@ func (h *Handler) offerRelay(trace *protocol.Trace) *protocol.RelayOffer {
 	if !entry.IsLive() || entry.Object.Size == 0 || entry.Object.Size > schedule.PieceSize {
 		return nil
 	}
-	if status := snapshot.Find(h.config.ServerKey); status == nil || !h.describeMirror(snapshot, status).Verified {
+	if status := snapshot.Find(h.config.ServerKey); status == nil || !h.describeMirror(status).Verified {
 		return nil
 	}
 	return &protocol.RelayOffer{ServerID: h.config.ServerKey, Path: entry.Path, ObjectID: entry.Object.ID}
@@ -89,7 +88,7 @@ func (h *Handler) listCaches(snapshot *audit.Snapshot) map[string][]schedule.Mir
 	}
 	mirrors := make([]schedule.Mirror, len(snapshot.Servers))
 	for index, status := range snapshot.Servers {
-		mirrors[index] = schedule.ConvertMirror(h.describeMirror(snapshot, status))
+		mirrors[index] = schedule.ConvertMirror(h.describeMirror(status))
 	}
 	selected := &regionCaches{snapshot, schedule.SelectCaches(mirrors)}
 	h.caches.Store(selected)

@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestGatewayNamesTheEpochReasonAndHashOfARetiredFile(t *testing.T) {
@@ -25,9 +26,7 @@ func TestGatewayNamesTheEpochReasonAndHashOfARetiredFile(t *testing.T) {
 
 func openClientCatalog(t *testing.T, mesh *apitest.Mesh) *Client {
 	archive, err := client.Open(mesh.ArchiveFile, client.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = archive.Close() })
 	return newTestClient(t, archive)
 }
@@ -63,9 +62,7 @@ func TestGatewayThatReadsNoBytesLearnsFurtherServers(t *testing.T) {
 		epoch := mesh.Publish(map[string][]byte{"file": []byte("data")})
 		archive, err := trustfile.Load(mesh.ArchiveFile)
 		archive.ServerURLs, archive.ServerRegions = []string{mesh.Servers[0].URL}, nil
-		if err := errors.Join(err, archive.Save(mesh.ArchiveFile)); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, errors.Join(err, archive.Save(mesh.ArchiveFile)))
 		var isAsked, hasSentMap atomic.Bool
 		mesh.Servers[1].SetFault(apitest.RewriteBody(func(_ *http.Request, body []byte) []byte { isAsked.Store(true); return body }))
 		// A query needs one answer, so only a slow seed makes the gateway ask a second server.
@@ -93,8 +90,6 @@ func TestGatewayThatReadsNoBytesLearnsFurtherServers(t *testing.T) {
 
 func newTestClient(t *testing.T, archive *client.Client) *Client {
 	cache, err := client.NewCache(archive, client.CacheOptions{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return NewClient(archive, cache)
 }

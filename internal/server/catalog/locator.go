@@ -9,7 +9,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -46,7 +45,7 @@ func (l *Locator) FindCandidates(_ context.Context, object content.Object) []dow
 		}
 	}
 	countByOperator := map[int]int{}
-	mirrors := slices.DeleteFunc(l.convertServers(snapshot, servers), func(mirror download.Mirror) bool {
+	mirrors := slices.DeleteFunc(l.convertServers(servers), func(mirror download.Mirror) bool {
 		countByOperator[mirror.Operator]++
 		return countByOperator[mirror.Operator] > maxCandidatesPerOperator
 	})
@@ -66,7 +65,7 @@ func (l *Locator) ListServers(ctx context.Context, object content.Object) []down
 	for _, index := range placement.New(snapshot.Members, l.ShardBits).RankAll(content.Shard(object.ID, l.ShardBits)) {
 		ranked = append(ranked, snapshot.Servers[index])
 	}
-	return l.convertServers(snapshot, append(ranked, snapshot.Servers...))
+	return l.convertServers(append(ranked, snapshot.Servers...))
 }
 
 func lacksMostAddresses(snapshot *audit.Snapshot) bool {
@@ -83,12 +82,12 @@ func lacksMostAddresses(snapshot *audit.Snapshot) bool {
 }
 
 // convertServers omits repeated servers and those that must not or cannot be asked.
-func (l *Locator) convertServers(snapshot *audit.Snapshot, servers []*audit.ServerStatus) (mirrors []download.Mirror) {
+func (l *Locator) convertServers(servers []*audit.ServerStatus) (mirrors []download.Mirror) {
 	isListed := map[signing.PublicKey]bool{l.Self: true}
 	for _, server := range servers {
 		if server.IsActive() && server.PublicURL != "" && !isListed[server.Key] {
 			isListed[server.Key] = true
-			mirror := schedule.ConvertMirror(api.DescribeMirror(snapshot, server))
+			mirror := schedule.ConvertMirror(server.DescribeMirror())
 			mirror.Verified = false // It is not known to hold the object.
 			mirrors = append(mirrors, mirror)
 		}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
@@ -21,6 +22,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // stalledNetwork is the network of a server that cannot finish an import: it gets no change set and
@@ -71,7 +73,6 @@ type laggingServer struct {
 // startLaggingServer returns a server at epoch 1, whose peers have since added "new/", retired
 // "old/0001", replaced "old/0002", and certified emptyEpochCount further epochs.
 func startLaggingServer(t *testing.T, emptyEpochCount int) laggingServer {
-	t.Parallel()
 	archive, mesh := membershiptest.New(4, 4), transporttest.NewMesh()
 	t.Cleanup(mesh.Close)
 	source, local := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
@@ -98,9 +99,7 @@ func startLaggingServer(t *testing.T, emptyEpochCount int) laggingServer {
 		}
 		var err error
 		services[operator], err = catchup.New(config)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 	}
 	for _, service := range services {
 		running.Go(func() { _ = service.Run(t.Context()) })
@@ -135,84 +134,96 @@ func byContent(text string) lookup.Reference {
 func TestLaggingServerAnswersFromTheNewestCertifiedEpoch(t *testing.T) {
 	for name, emptyEpochCount := range map[string]int{"change set": 0, "import": 10} {
 		t.Run(name, func(t *testing.T) {
-			server := startLaggingServer(t, emptyEpochCount)
-			server.expect(t, byPath("new/0300", lookup.LatestEpoch), "new/0300", nil)
-			server.expect(t, byPath("new/0300", 2), "new/0300", nil)
-			server.expect(t, byContent("new/0599"), "new/0599", nil)
-			server.expect(t, byContent("old/0003"), "old/0003", nil)
-			server.expect(t, byPath("old/0001", lookup.LatestEpoch), "", lookup.ErrRetired)
-			server.expect(t, byPath("old/0002", lookup.LatestEpoch), "replaced", nil)
-			server.expect(t, byPath("new", lookup.LatestEpoch), "", lookup.ErrIsDirectory)
-			server.expect(t, byPath("new/0300", 1), "", lookup.ErrNotFound)
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				server := startLaggingServer(t, emptyEpochCount)
+				server.expect(t, byPath("new/0300", lookup.LatestEpoch), "new/0300", nil)
+				server.expect(t, byPath("new/0300", 2), "new/0300", nil)
+				server.expect(t, byContent("new/0599"), "new/0599", nil)
+				server.expect(t, byContent("old/0003"), "old/0003", nil)
+				server.expect(t, byPath("old/0001", lookup.LatestEpoch), "", lookup.ErrRetired)
+				server.expect(t, byPath("old/0002", lookup.LatestEpoch), "replaced", nil)
+				server.expect(t, byPath("new", lookup.LatestEpoch), "", lookup.ErrIsDirectory)
+				server.expect(t, byPath("new/0300", 1), "", lookup.ErrNotFound)
 
-			expectedEpoch := server.source.Current().Header.Epoch
-			if _, epoch, err := server.ResolveLocally(byPath("old/0001", lookup.LatestEpoch)); !errors.Is(err, lookup.ErrRetired) || epoch != expectedEpoch {
-				t.Errorf("ResolveLocally = epoch %d, %v; expected ErrRetired in epoch %d", epoch, err, expectedEpoch)
-			}
-			var names []string
-			epoch, err := server.RefreshEpoch(t.Context())
-			err = errors.Join(err, server.List(t.Context(), lookup.ListQuery{Epoch: epoch}, func(entry lookup.ListEntry) error {
-				names = append(names, entry.Name)
-				return nil
-			}))
-			if err != nil || epoch != expectedEpoch || !slices.Equal(names, []string{"new", "old"}) {
-				t.Errorf("the root lists %v in epoch=%d, %v; expected new and old in epoch %d", names, epoch, err, expectedEpoch)
-			}
-			if actual := server.Ledger.Ledger.Current().Header.Epoch; actual != 1 {
-				t.Errorf("the ledger is at epoch=%d, expected it to stay at 1", actual)
-			}
+				expectedEpoch := server.source.Current().Header.Epoch
+				if _, epoch, err := server.ResolveLocally(byPath("old/0001", lookup.LatestEpoch)); !errors.Is(err, lookup.ErrRetired) || epoch != expectedEpoch {
+					t.Errorf("ResolveLocally = epoch %d, %v; expected ErrRetired in epoch %d", epoch, err, expectedEpoch)
+				}
+				var names []string
+				epoch, err := server.RefreshEpoch(t.Context())
+				err = errors.Join(err, server.List(t.Context(), lookup.ListQuery{Epoch: epoch}, func(entry lookup.ListEntry) error {
+					names = append(names, entry.Name)
+					return nil
+				}))
+				if err != nil || epoch != expectedEpoch || !slices.Equal(names, []string{"new", "old"}) {
+					t.Errorf("the root lists %v in epoch=%d, %v; expected new and old in epoch %d", names, epoch, err, expectedEpoch)
+				}
+				if actual := server.Ledger.Ledger.Current().Header.Epoch; actual != 1 {
+					t.Errorf("the ledger is at epoch=%d, expected it to stay at 1", actual)
+				}
+			})
 		})
 	}
 }
 
 func TestAbsentPathsOnALaggingServerFetchEachPageOnce(t *testing.T) {
-	server := startLaggingServer(t, 0)
-	var requests sync.WaitGroup
-	for index := range 300 {
-		requests.Go(func() {
-			server.expect(t, byPath(fmt.Sprintf("new/0300-%d", index), lookup.LatestEpoch), "", lookup.ErrNotFound)
-		})
-	}
-	// One page of each level, with an allowance for hedges.
-	requests.Wait()
-	if server.network.pageCallCount.Load() > 12 {
-		t.Errorf("pageCallCount=%d for 300 absent paths, expected at most 12", server.network.pageCallCount.Load())
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		server := startLaggingServer(t, 0)
+		var requests sync.WaitGroup
+		for index := range 300 {
+			requests.Go(func() {
+				server.expect(t, byPath(fmt.Sprintf("new/0300-%d", index), lookup.LatestEpoch), "", lookup.ErrNotFound)
+			})
+		}
+		// One page of each level, with an allowance for hedges.
+		requests.Wait()
+		if server.network.pageCallCount.Load() > 12 {
+			t.Errorf("pageCallCount=%d for 300 absent paths, expected at most 12", server.network.pageCallCount.Load())
+		}
+	})
 }
 
 func TestUnprovenHashIsNeitherServedNorReportedMissing(t *testing.T) {
-	server := startLaggingServer(t, 0)
-	server.network.falseLocation.Store(new("old/0003"))
-	server.expect(t, byPath("new/0000", lookup.LatestEpoch), "new/0000", nil)
-	var requests sync.WaitGroup
-	for _, text := range []string{"new/0001", "old/0001"} {
-		requests.Go(func() { server.expect(t, byContent(text), "", catchup.ErrBehind) })
-	}
-	requests.Wait()
-	server.network.isReleased.Store(true)
-	server.expect(t, byContent("new/0001"), "new/0001", nil)
-	server.expect(t, byContent("old/0001"), "", lookup.ErrRetired)
-	server.expect(t, byContent("absent"), "", lookup.ErrNotFound)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		server := startLaggingServer(t, 0)
+		server.network.falseLocation.Store(new("old/0003"))
+		server.expect(t, byPath("new/0000", lookup.LatestEpoch), "new/0000", nil)
+		var requests sync.WaitGroup
+		for _, text := range []string{"new/0001", "old/0001"} {
+			requests.Go(func() { server.expect(t, byContent(text), "", catchup.ErrBehind) })
+		}
+		requests.Wait()
+		server.network.isReleased.Store(true)
+		server.expect(t, byContent("new/0001"), "new/0001", nil)
+		server.expect(t, byContent("old/0001"), "", lookup.ErrRetired)
+		server.expect(t, byContent("absent"), "", lookup.ErrNotFound)
+	})
 }
 
 func TestServerThatIsCutOffDuringAnImportDoesNotGoBack(t *testing.T) {
-	server := startLaggingServer(t, 0)
-	server.expect(t, byPath("absent", lookup.LatestEpoch), "", lookup.ErrNotFound)
-	server.expect(t, byPath("old/0001", lookup.LatestEpoch), "", lookup.ErrRetired)
-	server.network.isCutOff.Store(true)
-	server.expect(t, byPath("old/0599", lookup.LatestEpoch), "old/0599", nil)
-	if file, err := server.Resolve(t.Context(), byPath("old/0001", lookup.LatestEpoch)); err == nil || lookup.IsMiss(err) || !strings.Contains(err.Error(), "was retired") {
-		t.Errorf("Resolve of a retired path = %+v, %v; expected an unconfirmed retirement", file, err)
-	}
-	server.expect(t, byPath("new/0300", lookup.LatestEpoch), "", catchup.ErrNoPage)
-	entryCount := 0
-	err := server.List(t.Context(), lookup.ListQuery{Directory: "old", Epoch: 1}, func(lookup.ListEntry) error {
-		entryCount++
-		return nil
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		server := startLaggingServer(t, 0)
+		server.expect(t, byPath("absent", lookup.LatestEpoch), "", lookup.ErrNotFound)
+		server.expect(t, byPath("old/0001", lookup.LatestEpoch), "", lookup.ErrRetired)
+		server.network.isCutOff.Store(true)
+		server.expect(t, byPath("old/0599", lookup.LatestEpoch), "old/0599", nil)
+		if file, err := server.Resolve(t.Context(), byPath("old/0001", lookup.LatestEpoch)); err == nil || lookup.IsMiss(err) || !strings.Contains(err.Error(), "was retired") {
+			t.Errorf("Resolve of a retired path = %+v, %v; expected an unconfirmed retirement", file, err)
+		}
+		server.expect(t, byPath("new/0300", lookup.LatestEpoch), "", catchup.ErrNoPage)
+		entryCount := 0
+		err := server.List(t.Context(), lookup.ListQuery{Directory: "old", Epoch: 1}, func(lookup.ListEntry) error {
+			entryCount++
+			return nil
+		})
+		if err != nil || entryCount != 600 {
+			t.Errorf("List in the ledger's epoch = %d entries, %v; expected 600", entryCount, err)
+		}
 	})
-	if err != nil || entryCount != 600 {
-		t.Errorf("List in the ledger's epoch = %d entries, %v; expected 600", entryCount, err)
-	}
 }
 
 func TestMirrorsOfAFileAheadOfTheLedgerUseItsOwnEpoch(t *testing.T) {
@@ -236,34 +247,40 @@ func (f directoryFunc) FindMirrors(id content.ID, addedEpoch uint64) []protocol.
 func (directoryFunc) DescribeLink() protocol.Link { return protocol.Link{} }
 
 func TestLaggingServerFindsTheNewerEntryOfARecord(t *testing.T) {
-	server := startLaggingServer(t, 10)
-	server.expect(t, byPath("new/0300", lookup.LatestEpoch), "new/0300", nil)
-	for _, path := range []string{"old/0001", "old/0002", "old/0003"} {
-		record, _, err := server.Ledger.Ledger.LookupID(content.DescribeBytes([]byte(path)).ID)
-		entry, found := server.FindNewerEntry(t.Context(), record)
-		if err != nil || !found || entry.IsRetired() != (path == "old/0001") || entry.IsLive() != (path == "old/0003") {
-			t.Errorf("path=%s: entry=%+v found=%t error=%v", path, entry, found, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		server := startLaggingServer(t, 10)
+		server.expect(t, byPath("new/0300", lookup.LatestEpoch), "new/0300", nil)
+		for _, path := range []string{"old/0001", "old/0002", "old/0003"} {
+			record, _, err := server.Ledger.Ledger.LookupID(content.DescribeBytes([]byte(path)).ID)
+			entry, found := server.FindNewerEntry(t.Context(), record)
+			if err != nil || !found || entry.IsRetired() != (path == "old/0001") || entry.IsLive() != (path == "old/0003") {
+				t.Errorf("path=%s: entry=%+v found=%t error=%v", path, entry, found, err)
+			}
 		}
-	}
+	})
 }
 
 func TestUnprovenFileIsMarkedUntilAReconnectedServerFetchesItsPage(t *testing.T) {
-	server := startLaggingServer(t, 0)
-	server.expect(t, byPath("absent", lookup.LatestEpoch), "", lookup.ErrNotFound)
-	server.source.Retire("withdrawn", "old/0599")
-	for server.Catchup.NewerEpoch().Epoch < server.source.Current().Header.Epoch {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		server := startLaggingServer(t, 0)
+		server.expect(t, byPath("absent", lookup.LatestEpoch), "", lookup.ErrNotFound)
+		server.source.Retire("withdrawn", "old/0599")
+		for server.Catchup.NewerEpoch().Epoch < server.source.Current().Header.Epoch {
+			server.waitForConfirmation(t)
+		}
+		server.network.isCutOff.Store(true)
+		retired := byPath("old/0599", lookup.LatestEpoch)
+		if file, err := server.Resolve(t.Context(), retired); err != nil || !file.IsUnconfirmed {
+			t.Errorf("Resolve without peers = %+v, %v; expected IsUnconfirmed", file, err)
+		}
+		server.network.isCutOff.Store(false)
 		server.waitForConfirmation(t)
-	}
-	server.network.isCutOff.Store(true)
-	retired := byPath("old/0599", lookup.LatestEpoch)
-	if file, err := server.Resolve(t.Context(), retired); err != nil || !file.IsUnconfirmed {
-		t.Errorf("Resolve without peers = %+v, %v; expected IsUnconfirmed", file, err)
-	}
-	server.network.isCutOff.Store(false)
-	server.waitForConfirmation(t)
-	if file, err := server.Resolve(t.Context(), retired); !errors.Is(err, lookup.ErrRetired) {
-		t.Errorf("Resolve after the reconnection = %+v, %v; expected ErrRetired", file, err)
-	}
+		if file, err := server.Resolve(t.Context(), retired); !errors.Is(err, lookup.ErrRetired) {
+			t.Errorf("Resolve after the reconnection = %+v, %v; expected ErrRetired", file, err)
+		}
+	})
 }
 
 func (s laggingServer) waitForConfirmation(t *testing.T) {
@@ -277,14 +294,17 @@ func (s laggingServer) waitForConfirmation(t *testing.T) {
 }
 
 func TestLaggingServerResolvesAReplacedVersionByHash(t *testing.T) {
-	server := startLaggingServer(t, 10)
-	server.source.Publish(map[string][]byte{"new/0001": []byte("replaced after the ledger's epoch")})
-	for newer := server.Catchup.NewerEpoch(); newer == nil || newer.Epoch < server.source.Current().Header.Epoch; newer = server.Catchup.NewerEpoch() {
-		server.waitForConfirmation(t)
-	}
-	for _, text := range []string{"old/0002", "new/0001"} {
-		server.expect(t, byContent(text), text, nil)
-	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		server := startLaggingServer(t, 10)
+		server.source.Publish(map[string][]byte{"new/0001": []byte("replaced after the ledger's epoch")})
+		for newer := server.Catchup.NewerEpoch(); newer == nil || newer.Epoch < server.source.Current().Header.Epoch; newer = server.Catchup.NewerEpoch() {
+			server.waitForConfirmation(t)
+		}
+		for _, text := range []string{"old/0002", "new/0001"} {
+			server.expect(t, byContent(text), text, nil)
+		}
+	})
 }
 
 func TestLaggingServerFindsOnlyThePurgesThatAreInEffect(t *testing.T) {

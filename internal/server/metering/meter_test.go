@@ -16,6 +16,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 const today = usage.Day(20_000)
@@ -98,9 +99,7 @@ func TestCountsOutlastAFailingDisk(t *testing.T) {
 		f.requireDownloads(today, map[string]int64{"a": 1})
 		f.day++
 		f.requireDownloads(today, map[string]int64{"a": 1})
-		if err := os.Mkdir(f.config.Directory, 0o755); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.Mkdir(f.config.Directory, 0o755))
 		time.Sleep(time.Minute)
 		f.requireDownloads(today+1, nil)
 		f.Meter = New(f.config)
@@ -111,9 +110,7 @@ func TestCountsOutlastAFailingDisk(t *testing.T) {
 func TestOldDaysAreDeleted(t *testing.T) {
 	directory := t.TempDir()
 	for age := range usage.Day(history.RetentionDays + 5) {
-		if err := os.WriteFile(formatDayPath(directory, today-age), nil, 0o644); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(formatDayPath(directory, today-age), nil, 0o644))
 	}
 	actual, err := deleteOldDays(directory, today)
 	if entries, _ := os.ReadDir(directory); err != nil || actual != today-history.RetentionDays || len(entries) != history.RetentionDays+1 {
@@ -135,9 +132,7 @@ func BenchmarkCountRead(b *testing.B) {
 		b.Run(fmt.Sprint("readsPerFlush=", readsPerFlush), func(b *testing.B) {
 			for index := 0; b.Loop(); index++ {
 				if f.Record(paths[index%len(paths)], usage.CountSpan(0, 1<<20)); index%readsPerFlush == 0 {
-					if err := f.flushLocked(); err != nil {
-						b.Fatal(err)
-					}
+					require.NoError(b, f.flushLocked())
 				}
 			}
 		})
@@ -150,9 +145,7 @@ func TestStatementTellsALostDayFromOneWithoutReads(t *testing.T) {
 		f.day = day
 		f.requireDownloads(day, nil)
 	}
-	if err := os.Remove(formatDayPath(f.config.Directory, today+1)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Remove(formatDayPath(f.config.Directory, today+1)))
 	if actual, err := f.buildStatement(today-1, today+2); err != nil || actual.UnrecordedDays != 0b0101 {
 		t.Errorf("UnrecordedDays = %04b, %v, expected 0101", actual.UnrecordedDays, err)
 	}
@@ -164,8 +157,6 @@ func TestKnownIssueCountsLostWithinADayAreNotReported(t *testing.T) {
 	f.requireDownloads(today, map[string]int64{usage.NoDataSet: 1})
 	f.config.Directory = t.TempDir() // A new disk.
 	actual, err := New(f.config).buildStatement(today, today)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	knownissue.ExpectFailure(t, actual.UnrecordedDays != 0, "the day counts as recorded, with rows=%x", actual.Days[0])
 }

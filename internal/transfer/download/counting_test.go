@@ -13,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // countSpans returns respond, after it has added the counted spans of a request to spanCount.
@@ -100,9 +101,7 @@ func TestServerReadsAreUncountedAndItsProbesAreRetracted(t *testing.T) {
 	}
 	const probeCount = 64
 	for range probeCount {
-		if err := downloader.ReadSpan(t.Context(), mirror.Mirror, object.Object, content.Span{Length: object.Size}); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, downloader.ReadSpan(t.Context(), mirror.Mirror, object.Object, content.Span{Length: object.Size}))
 	}
 	if actual := countedCount.Load(); actual != retractedCount || actual == 0 || actual == probeCount {
 		t.Errorf("countedCount=%d retractedCount=%d, expected them equal, and probes of both forms", actual, retractedCount)
