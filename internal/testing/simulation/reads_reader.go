@@ -23,9 +23,9 @@ const (
 	openingTimeout   = 1500 * time.Millisecond
 )
 
-// The TCP window of a connection starts at initialSegmentCount segments, and grows with its responses up to maxWindowBytes.
+// The TCP window of a connection starts at initialSegmentCount full segments, as measured, and grows with its responses up to maxWindowBytes.
 const (
-	initialSegmentCount = 10
+	initialSegmentCount = 8
 	maxWindowBytes      = 2 << 20
 )
 
@@ -304,15 +304,8 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 func (q *readRequest) computeWindowTime() time.Duration {
 	q.firstGrantAt = cmp.Or(q.firstGrantAt, q.mirror.world.now)
 	// A window leaves in a third of its round trip.
-	roundCount, fraction := math.Modf(math.Log2(1 + float64(q.sentBytes)/float64(q.windowBytes*q.countConnections())))
+	roundCount, fraction := math.Modf(math.Log2(1 + float64(q.sentBytes)/float64(q.windowBytes*int64(q.attempt.PartCount))))
 	return q.firstGrantAt + time.Duration(float64(q.roundTrip)*(roundCount+fraction/3))
-}
-
-func (q *readRequest) countConnections() int64 {
-	if q.attempt.IsSplit {
-		return 2
-	}
-	return 1
 }
 
 // watchStall checks every second, since a pending event keeps the whole read in memory.
@@ -396,8 +389,8 @@ func (q *readRequest) finish(outcome scheduling.Outcome) {
 	}
 	if outcome == scheduling.Delivered || outcome == scheduling.Busy {
 		idle := q.job.reader.idleWindows
-		byteCount := q.receivedBytes / q.countConnections()
-		for range q.countConnections() {
+		byteCount := q.receivedBytes / int64(q.attempt.PartCount)
+		for range q.attempt.PartCount {
 			idle[q.mirror] = append(idle[q.mirror], max(q.windowBytes, min(q.windowBytes+byteCount, 2*byteCount, maxWindowBytes)))
 		}
 		slices.Sort(idle[q.mirror])

@@ -90,7 +90,7 @@ func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
 		response.wakeBytes = content.GroupSize
 	}
 	send := sendWholeRequest
-	if call.attempt.IsSplit {
+	if call.attempt.PartCount > 1 {
 		send = sendSplitRequest
 	}
 	err := send(ctx, p, response)

@@ -18,8 +18,8 @@ type spanResponse struct {
 	query ObjectQuery
 	// wakeBytes, if not 0, wakes the job after each such number of verified bytes.
 	wakeBytes int64
-	// halves is nil unless the response is one half of a split request.
-	halves *[2]*spanResponse
+	// parts is nil unless the response is one of the parts of a split request.
+	parts []*spanResponse
 
 	proof, buffer *buffer
 	// verifiedBytes is the length of the verified prefix of buffer. The Downloader's mutex guards it.

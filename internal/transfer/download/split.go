@@ -8,49 +8,64 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// sendSplitRequest asks for the two halves of first's span at once, on two connections. To the scheduler they are one response.
-func sendSplitRequest(ctx context.Context, p *piece, first *spanResponse) error {
-	second := &spanResponse{call: first.call, query: first.query, wakeBytes: first.wakeBytes}
-	span := first.query.Span
-	first.query.Span.Length = span.Length / (2 * content.GroupSize) * content.GroupSize
-	second.query.Span = content.Span{Offset: first.query.Span.End(), Length: span.Length - first.query.Span.Length}
-	second.query.MaxWait *= 2 // It may wait for the first half, and its refusal alone would cost a round trip.
-	halves := &[2]*spanResponse{first, second}
-	first.halves, second.halves = halves, halves
-	p.read.downloader.mutex.Lock()
-	p.responses = append(p.responses, first, second)
-	p.read.downloader.mutex.Unlock()
+// sendSplitRequest asks for the parts of the span of whole at once, each on its own connection. To the scheduler they are one response.
+func sendSplitRequest(ctx context.Context, p *piece, whole *spanResponse) (err error) {
+	call, parts := whole.call, splitResponse(whole, whole.call.attempt.PartCount)
+	call.downloader.mutex.Lock()
+	p.responses = append(p.responses, parts...)
+	call.downloader.mutex.Unlock()
 
-	secondContext, cancelSecond := context.WithCancel(ctx)
-	defer cancelSecond()
-	request := &claimingRequest{&first.query, []*countClaim{&p.count}}
-	leading := &leadingRequest{claimingRequest: request, written: make(chan struct{})}
-	secondResult := make(chan error)
-	go func() {
-		secondResult <- first.call.get(secondContext, &followingRequest{&second.query, leading}, second.readResponse)
-	}()
-	err := first.call.get(ctx, leading, first.readResponse)
-	request.releaseIfUnserved(err)
-	leading.markWritten()
-	if err != nil {
-		cancelSecond()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	leading := &leadingRequest{claimingRequest: &claimingRequest{&parts[0].query, []*countClaim{&p.count}}, written: make(chan struct{})}
+	results := make([]chan error, len(parts)-1)
+	for index, part := range parts[1:] {
+		results[index] = make(chan error)
+		go func() { results[index] <- call.get(ctx, &followingRequest{&part.query, leading}, part.readResponse) }()
 	}
-	return cmp.Or(err, <-secondResult)
+	err = call.get(ctx, leading, parts[0].readResponse)
+	leading.releaseIfUnserved(err)
+	leading.markWritten()
+	for _, result := range results {
+		if err != nil {
+			cancel()
+		}
+		err = cmp.Or(err, <-result)
+	}
+	return err
+}
+
+// splitResponse divides the span of whole, which has at least partCount groups.
+func splitResponse(whole *spanResponse, partCount int) []*spanResponse {
+	parts, rest := make([]*spanResponse, partCount), whole.query.Span
+	for index := range parts {
+		part := &spanResponse{call: whole.call, query: whole.query, wakeBytes: whole.wakeBytes, parts: parts}
+		part.query.Span = rest
+		if remainingCount := int64(partCount - index); remainingCount > 1 {
+			part.query.Span.Length = rest.Length / remainingCount / content.GroupSize * content.GroupSize
+		}
+		if index > 0 {
+			part.query.MaxWait *= 2 // It may wait for the earlier parts, and its refusal alone would cost a round trip.
+		}
+		parts[index], rest = part, content.Span{Offset: part.query.Span.End(), Length: rest.End() - part.query.Span.End()}
+	}
+	return parts
 }
 
 // countVerifiedPrefix returns the length of the verified prefix of the attempt of response. The caller holds the Downloader's mutex.
-func countVerifiedPrefix(response *spanResponse) int64 {
-	if response.halves == nil {
+func countVerifiedPrefix(response *spanResponse) (length int64) {
+	if response.parts == nil {
 		return response.verifiedBytes
 	}
-	first, second := response.halves[0], response.halves[1]
-	if first.verifiedBytes < first.query.Span.Length {
-		return first.verifiedBytes
+	for _, part := range response.parts {
+		if length += part.verifiedBytes; part.verifiedBytes < part.query.Span.Length {
+			break
+		}
 	}
-	return first.verifiedBytes + second.verifiedBytes
+	return length
 }
 
-// leadingRequest is that of a first half. It closes written once it has tried to take its claim.
+// leadingRequest is that of a first part. It closes written once it has tried to take its claim.
 type leadingRequest struct {
 	*claimingRequest
 	once    sync.Once
@@ -64,7 +79,7 @@ func (r *leadingRequest) appendRequest(request []byte, target *endpoint) []byte 
 
 func (r *leadingRequest) markWritten() { r.once.Do(func() { close(r.written) }) }
 
-// followingRequest is that of a second half. It is written after leading, and counted if that is.
+// followingRequest is that of a later part. It is written after leading, and counted if that is.
 type followingRequest struct {
 	outgoingRequest
 	leading *leadingRequest

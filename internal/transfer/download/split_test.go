@@ -26,21 +26,21 @@ func newSplittingDownloader(t *testing.T) *Downloader {
 	return downloader
 }
 
-func isSecondHalf(request *http.Request) bool { return request.URL.Query().Get("offset") != "0" }
+func isLaterPart(request *http.Request) bool { return request.URL.Query().Get("offset") != "0" }
 
-func TestSplitRequestDeliversItsHalvesInOrderAndCountsBoth(t *testing.T) {
-	object, secondSent := newTestObject(splitObjectBytes), make(chan struct{})
+func TestSplitRequestDeliversItsPartsInOrderAndCountsAll(t *testing.T) {
+	object, laterSent := newTestObject(splitObjectBytes), make(chan struct{}, 8)
 	var mutex sync.Mutex
 	var marks []string
 	distant := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
 		mutex.Lock()
 		marks = append(marks, request.Header.Get(usage.UncountedHeader))
 		mutex.Unlock()
-		if isSecondHalf(request) {
-			defer close(secondSent)
+		if isLaterPart(request) {
+			defer func() { laterSent <- struct{}{} }()
 		} else {
 			select {
-			case <-secondSent:
+			case <-laterSent:
 			case <-request.Context().Done():
 			}
 		}
@@ -50,17 +50,17 @@ func TestSplitRequestDeliversItsHalvesInOrderAndCountsBoth(t *testing.T) {
 	var output bytes.Buffer
 	_, err := newSplittingDownloader(t).Read(t.Context(), Request{Object: object.Object, Mirrors: []Mirror{distant.Mirror}}, &output)
 	require.NoError(t, err)
-	if !bytes.Equal(output.Bytes(), object.data) || !slices.Equal(marks, []string{"", ""}) {
-		t.Errorf("byteCount=%d marks=%q, expected the object from two counted requests", output.Len(), marks)
+	if !bytes.Equal(output.Bytes(), object.data) || len(marks) < 2 || slices.Max(marks) != "" {
+		t.Errorf("byteCount=%d marks=%q, expected the object from several counted requests", output.Len(), marks)
 	}
 }
 
-func TestReadSurvivesTheFailureOfEitherHalf(t *testing.T) {
+func TestReadSurvivesTheFailureOfAnyPart(t *testing.T) {
 	object := newTestObject(splitObjectBytes)
 	for name, fail := range map[string]behavior{"wrong": flipLastByte, "truncated": truncateBody, "refused": sendStatus(http.StatusNotFound)} {
-		for _, failsSecond := range []bool{false, true} {
+		for _, failsLater := range []bool{false, true} {
 			distant := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
-				if isSecondHalf(request) == failsSecond {
+				if isLaterPart(request) == failsLater {
 					fail(writer, request, body)
 				} else {
 					sendBody(writer, request, body)
@@ -71,7 +71,7 @@ func TestReadSurvivesTheFailureOfEitherHalf(t *testing.T) {
 			var output bytes.Buffer
 			_, err := newSplittingDownloader(t).Read(t.Context(), Request{Object: object.Object, Mirrors: mirrors}, &output)
 			if err != nil || !bytes.Equal(output.Bytes(), object.data) {
-				t.Errorf("%s, failsSecond=%t: byteCount=%d err=%v, expected the object", name, failsSecond, output.Len(), err)
+				t.Errorf("%s, failsLater=%t: byteCount=%d err=%v, expected the object", name, failsLater, output.Len(), err)
 			}
 		}
 	}

@@ -67,8 +67,8 @@ type Attempt struct {
 	ReadBytes int64
 	// Region is the reader's region.
 	Region string
-	// IsSplit asks for the two halves of the bytes at once, on two new connections. The caller reports them as one response.
-	IsSplit bool
+	// PartCount equal parts of the bytes are requested at once, each on its own connection. The caller reports them as one response.
+	PartCount int
 
 	job       *Job
 	candidate *candidate
@@ -106,7 +106,7 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	// An earlier wait is left out of it, since the header brings this request's own. So is a low measured rate, or a server that trickles would never be late.
 	ownTime := computeTransferTime(source.pendingBytes+started.pendingBytes, source.predictBulkRate(now))
 	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), ownTime, maxUncheckedTime)
-	started.slowStartTime, started.IsSplit = source.predictSlowStart(started.pendingBytes, started.windowBytes), shouldSplit(j, target)
+	started.slowStartTime, started.PartCount = source.predictSlowStart(started.pendingBytes, started.windowBytes), countParts(j, source)
 	if j.task.Read.ByteCount > PieceSize {
 		started.ReadBytes = j.task.Read.ByteCount
 	}
@@ -253,11 +253,8 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		if !j.task.MayRelay { // The rest of that response may still fail.
 			source.failureCount, source.incompleteCount = 0, 0
 		}
-		if a.IsSplit {
-			source.idle.addUsed(a.windowBytes, a.receivedBytes/2)
-			source.idle.addUsed(a.windowBytes, a.receivedBytes/2)
-		} else {
-			source.idle.addUsed(a.windowBytes, a.receivedBytes)
+		for range a.PartCount {
+			source.idle.addUsed(a.windowBytes, a.receivedBytes/int64(a.PartCount))
 		}
 		j.neededCount--
 		for _, rival := range j.running {

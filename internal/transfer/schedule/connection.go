@@ -17,9 +17,14 @@ const (
 	// largestWindowBytes is the reader's receive buffer.
 	largestWindowBytes = 2 * PieceSize
 	maxIdleCount       = 64
-	// A split saves one round trip for a further connection and request, which pays from minSplitRoundTrip and minSplitBytes.
+	// The header and the ends of the server's writes leave a first window about fullSegmentCount segments of bytes.
+	fullSegmentCount = 7
+	// A further connection and request pay from minSplitRoundTrip and minPartBytes.
 	minSplitRoundTrip = 60 * time.Millisecond
-	minSplitBytes     = 128 << 10
+	minPartBytes      = 128 << 10
+	maxPartCount      = 4
+	// Beside maxSplitCount requests, the server's link limits a further one.
+	maxSplitCount = 8
 )
 
 // connectionSet estimates the TCP window of each idle connection to one server, in ascending order.
@@ -45,14 +50,17 @@ func (s *Scheduler) predictWindow(target *server) int64 {
 	return target.idle[len(target.idle)-1]
 }
 
-// shouldSplit reports whether slow start would delay the next request of job to target, which two new connections
-// shorten by a round trip. On a link that needs a round trip for those bytes anyway, they would only compete. See journal/distant-holders.md.
-func shouldSplit(job *Job, target *candidate) bool {
-	s, source, byteCount := job.scheduler, target.server, job.countRemainingBytes()
-	isAllowed := job.task.MaySplit && job.task.batch == nil && job.task.PreferredURL != source.url
-	roundTrip := cmp.Or(source.roundTrip, source.region.roundTrip)
-	return isAllowed && len(source.idle) == 0 && roundTrip >= minSplitRoundTrip && byteCount > max(s.initialWindowBytes, minSplitBytes) &&
-		s.link.isMeasured && !isCongested(&s.link) && computeTransferTime(byteCount, s.link.capacity) < roundTrip
+// countParts returns [Attempt.PartCount] for the next request of job to source. Each doubling saves a round trip of slow start.
+// On a link that needs a round trip for those bytes anyway, the parts would only compete. See journal/distant-holders.md.
+func countParts(job *Job, source *server) int {
+	s, byteCount, roundTrip := job.scheduler, job.countRemainingBytes(), cmp.Or(source.roundTrip, source.region.roundTrip)
+	isAllowed := job.task.MaySplit && job.task.batch == nil && job.task.PreferredURL != source.url && source.runningCount < maxSplitCount
+	isLinkFast := s.link.isMeasured && !isCongested(&s.link) && computeTransferTime(byteCount, s.link.capacity) < roundTrip
+	if !isAllowed || !isLinkFast || len(source.idle) > 0 || roundTrip < minSplitRoundTrip {
+		return 1
+	}
+	partBytes := max(s.initialWindowBytes*fullSegmentCount/initialSegmentCount, minPartBytes)
+	return int(min((byteCount+partBytes-1)/partBytes, maxPartCount))
 }
 
 // countSetupRoundTrips returns the round trips before a new connection can carry a request.

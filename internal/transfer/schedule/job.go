@@ -52,7 +52,7 @@ type Task struct {
 	Waits bool
 	// MayRelay marks a lookup whose answer may be followed by the file's bytes, which another job reads.
 	MayRelay bool
-	// MaySplit means that the caller supports [Attempt.IsSplit].
+	// MaySplit means that the caller supports an [Attempt.PartCount] above 1.
 	MaySplit bool
 	// CanLocate means that the caller answers [Step.Locate].
 	CanLocate bool
