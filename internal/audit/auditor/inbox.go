@@ -130,13 +130,18 @@ func (i *inbox[T]) take() (taken T) {
 }
 
 // Inbox receives notifications for one [Service]. The services that send them are built before it.
-type Inbox struct{ inbox[events] }
+type Inbox struct {
+	inbox[events]
+	changes chan struct{}
+}
 
 // NewInbox returns an empty inbox.
-func NewInbox() *Inbox { return &Inbox{inbox[events]{wake: make(chan struct{}, 1)}} }
+func NewInbox() *Inbox {
+	return &Inbox{inbox[events]{wake: make(chan struct{}, 1)}, make(chan struct{}, 1)}
+}
 
-// NotifyChange makes the service read the inventory and the repairs now, instead of at the next tick.
-func (i *Inbox) NotifyChange() { i.wakeLoop() }
+// NotifyChange makes the service read the inventory and the repairs now, or a quarter of a tick after the last such read.
+func (i *Inbox) NotifyChange() { wakeup.Signal(i.changes) }
 
 // ReportWrongBytes tells the service that server sent it bytes of object, at or after offset, that
 // failed verification. It challenges that group at the next tick. It does not block.

@@ -130,10 +130,17 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.workers.Wait()
 	defer s.canSign.Store(false)
 	s.workers.Go(func() { s.runTracker(ctx) })
+	// A bulk publish changes the inventory thousands of times, and each step rebuilds it.
+	changes, intervalEnd := s.inbox.changes, (<-chan time.Time)(nil)
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-intervalEnd:
+			changes = s.inbox.changes
+		case <-changes:
+			changes, intervalEnd = nil, time.After(s.tick/4)
+			s.step(ctx)
 		case <-s.inbox.wake:
 			s.step(ctx)
 		}
