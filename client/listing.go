@@ -29,15 +29,15 @@ func (c *Client) FindDuplicates(ctx context.Context, files []File, excludedDirec
 }
 
 // List returns the proven, complete contents of directory in one epoch, in the byte order of their
-// names. "" is the root. A directory without a file is [ErrNotFound], or [ErrUnconfirmed] if a later epoch
-// may have one. An error ends the sequence.
+// names. "" is the root. A directory without a file is a [*RetiredError] if a path in it is retired, and otherwise
+// [ErrNotFound]. It is [ErrUnconfirmed] if a later epoch may have a file. An error ends the sequence.
 func (c *Client) List(ctx context.Context, directory string, options ListOptions) iter.Seq2[Child, error] {
 	return listing.List(ctx, c.session, directory, options)
 }
 
 // Walk returns every file under directory in one epoch, in the byte order of their paths, with
 // proof that none is omitted. Epoch 0 selects the newest. "" is the root. A directory without a
-// file is [ErrNotFound]. An error ends the sequence.
+// file fails as in [Client.List]. An error ends the sequence.
 func (c *Client) Walk(ctx context.Context, directory string, epoch uint64) iter.Seq2[File, error] {
 	return listing.Walk(ctx, c.session, directory, epoch)
 }

@@ -107,7 +107,7 @@ func isOnlyFile(ctx context.Context, archive *client.Client, path string, epochs
 		if epoch == 0 {
 			continue
 		}
-		if isDirectory(ctx, archive, path, epoch) {
+		if checkDirectory(ctx, archive, path, epoch) == nil {
 			return false
 		}
 		_, err := archive.Resolve(ctx, path, epoch)

@@ -177,8 +177,13 @@ func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client
 	} else if outputPath, err = selectOutputPath(o.output, reference); err == nil {
 		result, err = o.saveFile(command, archive, reference, outputPath)
 	}
-	if (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired)) && isDirectory(ctx, archive, reference, o.read.Epoch) {
-		return newUsageError("%q is a directory; add -r to download it", reference)
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrRetired) {
+		switch directoryErr := checkDirectory(ctx, archive, reference, o.read.Epoch); {
+		case directoryErr == nil:
+			return newUsageError("%q is a directory; add -r to download it", reference)
+		case errors.Is(directoryErr, client.ErrRetired):
+			return directoryErr
+		}
 	}
 	if err != nil || o.output == "-" {
 		return err
@@ -205,15 +210,12 @@ func (o *getOptions) printFileResult(command *cobra.Command, archive *client.Cli
 	return nil
 }
 
-// isDirectory reports whether path is a directory in epoch, or in the newest verified epoch if that is 0.
-func isDirectory(ctx context.Context, archive *client.Client, path string, epoch uint64) bool {
-	if epoch == 0 {
-		epoch = archive.Epoch().Number
+// checkDirectory returns nil if path is a directory in epoch, or in the newest verified epoch if that is 0.
+func checkDirectory(ctx context.Context, archive *client.Client, path string, epoch uint64) error {
+	for _, err := range archive.List(ctx, path, client.ListOptions{Epoch: cmp.Or(epoch, archive.Epoch().Number)}) {
+		return err
 	}
-	for _, err := range archive.List(ctx, path, client.ListOptions{Epoch: epoch}) {
-		return err == nil
-	}
-	return false
+	return nil
 }
 
 // selectOutputPath returns output, or the last segment of reference inside it if it is a directory.

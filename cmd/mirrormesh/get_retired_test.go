@@ -62,10 +62,20 @@ func TestWhollyRetiredDirectoryIsRetiredInEveryReader(t *testing.T) {
 	f.run(exitSuccess, "get", "-r", "retired", "-o", "copy")
 	f.Source.Retire("personal data", "retired/a", "retired/sub/b")
 	f.Source.Apply(changesettest.Delete(f.Source.Tree(), "deleted/c"))
-	for _, command := range []string{"get -o copy -r", "get -o copy --include a", "ls", "ls -r", "du", "export sha256sum", "verify copy --as", "get -o copy -r --delete"} {
+	for _, command := range []string{"get", "get -o -", "get -o copy -r", "get -o copy --include a", "ls", "ls -r", "du", "export sha256sum", "verify copy --as", "get -o copy -r --delete"} {
 		f.checkContains(f.run(exitRetired, append(strings.Fields(command), "retired")...), "personal data")
 		f.run(exitNotFound, append(strings.Fields(command), "deleted")...)
 		f.run(exitNotFound, append(strings.Fields(command), "retire")...)
 	}
 	f.checkTree("copy", map[string][]byte{})
+}
+
+func TestFileThatHasTakenThePathOfARetiredDirectoryIsReadable(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	f.Publish(map[string][]byte{"survey/part": {1}})
+	f.Source.Retire("merged", "survey/part")
+	f.Publish(map[string][]byte{"survey": {2}})
+	for _, command := range []string{"get -o copy", "get -o tree -r", "ls", "du"} {
+		f.run(exitSuccess, append(strings.Fields(command), "survey")...)
+	}
 }

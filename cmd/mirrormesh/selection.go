@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,6 +106,10 @@ func (f *selectionFlags) locate(ctx context.Context, archive *client.Client, pat
 			return found, errors.Join(f.selector.CheckPathsFound(), found.epoch.ConvertMiss(err))
 		}
 	}
+	if errors.As(err, new(*client.RetiredError)) {
+		found.file = new(client.File)
+		return found, err
+	}
 	if !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrUnconfirmed) || path == "" {
 		found.files = files
 		return found, err
@@ -116,10 +119,6 @@ func (f *selectionFlags) locate(ctx context.Context, archive *client.Client, pat
 		return found, newUsageError("%q is a file; --include, --exclude, --files-from and --skip-retired select from a directory", path)
 	} else if err == nil {
 		found.files = listFiles(file)
-	} else if errors.Is(err, client.ErrNotFound) {
-		if _, directoryErr := snapshot.Stat("."); !errors.Is(directoryErr, client.ErrNotFound) { // Every file of it may be retired.
-			err = cmp.Or(errors.Unwrap(directoryErr), err)
-		}
 	}
 	return found, found.epoch.ConvertMiss(err)
 }

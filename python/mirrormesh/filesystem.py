@@ -278,12 +278,10 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             try:
                 if has_magic(name) and (self._has_entry(prefix) or ("*" not in name and self._has_version(prefix))):
                     return prefix, path.removeprefix(prefix)
-                if prefix == path and not has_magic(name) and not self._has_entry(parent):
-                    self._has_entry(path)  # Raises if path is retired. A directory of retired files has no entry.
             except ValueError:  # A pattern need not be a valid path.
                 pass
             except RetiredError:
-                if not (expand_retired and "*" in (name if has_magic(name) else prefix)):
+                if not (expand_retired and "*" in name):
                     raise
             prefix = parent
         return "", path

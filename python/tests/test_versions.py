@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import unittest
 import zipfile
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -183,6 +184,29 @@ class VersionTest(unittest.TestCase):
         self.assertEqual(fs.glob("emptied/*/y"), ["emptied/r1/y"])
         self.assertEqual(fs.glob("emptied/r[12]/y"), ["emptied/r1/y"])
 
+    def test_directory_of_retired_files_is_not_absent(self) -> None:
+        publish_files("whole", dict.fromkeys(("retired/a", "retired/sub/b", "reused/c", "deleted/d", "kept"), b"1"))
+        for name in ("retired", "reused"):
+            run_publisher_command("retire", "-r", f"whole/{name}", "--reason", "personal data", "--yes")
+        publish_files("whole", {"reused": b"2", "kept": b"1"})
+        fs = fsspec.filesystem("mirrormesh")
+        readers: list[Callable[[str], object]] = [
+            fs.info,
+            fs.ls,
+            lambda path: fs.cat(path, recursive=True),
+            lambda path: fs.get(path, str(self.directory), recursive=True),
+        ]
+        for read in readers:
+            self.assertRaises(FileNotFoundError, read, "whole/deleted")
+        readers += [fs.exists, fs.isdir, fs.find, fs.du, lambda path: list(fs.walk(path))]
+        readers += [lambda path: fs.glob(f"{path}/*"), lambda path: list(fs.get_mapper(path))]
+        for read in readers:
+            for path in ("whole/retired", "whole/retired/sub"):
+                self.assertRaisesRegex(RetiredError, "personal data", read, path)
+        self.assertFalse(fs.exists("whole/retired/unwritten"))
+        self.assertEqual(fs.ls("whole/reused", detail=False), ["whole/reused"])
+        self.assertEqual(fs.find("whole"), ["whole/kept", "whole/reused"])
+
     def test_former_name_is_not_a_pattern(self) -> None:
         live_files = {"run1/a": b"1", "run2/a": b"2", "run3": b"3"}
         publish_files("former", live_files)
@@ -191,7 +215,12 @@ class VersionTest(unittest.TestCase):
         run_publisher_command("retire", "former/run[1]/a", "--reason", "published in error", "--yes")
         publish_files("former", live_files)
         fs = fsspec.filesystem("mirrormesh")
-        for name in ("former/run[1]", "former/run[2]", "former/run[3]"):
+        for name in ("former/run[1]", "former/run[1]/*"):
+            self.assertRaises(RetiredError, fs.glob, name)
+        self.assertRaises(RetiredError, fs.cat, "former/run[1]", recursive=True)
+        self.assertRaises(RetiredError, fs.get, "former/run[1]", str(self.directory), recursive=True)
+        self.assertEqual(len(earlier.glob("former/run[1]")), 1)
+        for name in ("former/run[2]", "former/run[3]"):
             with self.subTest(name=name):
                 self.assertEqual(fs.glob(name) + fs.glob(f"{name}/*"), [])
                 self.assertRaises(FileNotFoundError, fs.cat, name, recursive=True)

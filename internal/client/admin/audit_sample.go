@@ -77,7 +77,7 @@ func ListClaimedObjects(ctx context.Context, c *session.Client, inventory *attes
 	if directory != "" {
 		entryCount, err := scanFrom(manifest.Key{}, -1)
 		if err == nil && entryCount == 0 {
-			err = listing.CheckEmptyDirectory(directory, epoch)
+			err = listing.CheckEmptyDirectory(ctx, c, directory, epoch)
 		}
 		return objects, err
 	}

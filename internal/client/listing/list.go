@@ -74,7 +74,7 @@ func ScanDirectory(ctx context.Context, c *session.Client, epoch model.Epoch, di
 		})
 	}
 	if err == nil && lastName == "" && len(directory.Ranges) == 0 {
-		return CheckEmptyDirectory(directory.Path, epoch)
+		return CheckEmptyDirectory(ctx, c, directory.Path, epoch)
 	}
 	return err
 }
@@ -97,30 +97,24 @@ func HasRetiredFiles(ctx context.Context, c *session.Client, directory string, e
 	return isFound, err
 }
 
-// CheckRetiredDirectory returns a [*model.RetiredError] if a path under directory, which has no file in epoch, is retired in it.
-// A deleted path does not count, whatever became of its versions.
-func CheckRetiredDirectory(ctx context.Context, c *session.Client, directory string, epoch uint64) error {
-	var last manifest.Entry // The version that a lookup of its path in epoch finds, once the scan has passed that path.
-	query := protocol.Query{Scan: &protocol.Scan{Prefix: manifest.FormatPrefix(directory), ChangedOnly: true}}
-	err := scanFromCache(ctx, c, query, func(entry manifest.Entry) bool {
-		if entry.Path != last.Path && last.AvailabilityAt(epoch) == manifest.Retired {
-			return false
-		}
-		if entry.AddedEpoch <= epoch {
-			last = entry
-		}
-		return true
-	})
-	if err == nil && last.AvailabilityAt(epoch) == manifest.Retired {
-		return &model.RetiredError{File: NewFile(last)}
-	}
-	return err
-}
-
-// CheckEmptyDirectory returns the error of a directory without a file in epoch. Only the root of a confirmed epoch has none.
-func CheckEmptyDirectory(directory string, epoch model.Epoch) error {
+// CheckEmptyDirectory returns the error of a directory without a file in epoch, which c has verified: a [*model.RetiredError]
+// if [manifest.FindRetiredPath] finds a version, and otherwise [model.ErrNotFound]. Only the root of a confirmed epoch has none.
+func CheckEmptyDirectory(ctx context.Context, c *session.Client, directory string, epoch model.Epoch) error {
 	if directory == "" && !epoch.IsUnconfirmed {
 		return nil
+	}
+	// The cached pages suffice, however large the directory is, if it was created after epoch.
+	retired, err := manifest.FindRetiredPathInTree(manifest.Tree{Root: c.Checkpoint().Header.ManifestRoot, Source: c.Pages}, directory, epoch.Number)
+	if errors.Is(err, manifest.ErrMissingPage) {
+		retired, err = manifest.FindRetiredPath(func(ranges []manifest.PathRange, visit func(manifest.Entry) bool) error {
+			return ScanManifest(ctx, c, protocol.Query{Scan: &protocol.Scan{Ranges: ranges, ChangedOnly: true, IsShort: true}}, visit)
+		}, directory, epoch.Number)
+	}
+	switch {
+	case err != nil:
+		return err
+	case retired.IsRetired():
+		return epoch.ConvertMiss(&model.RetiredError{File: NewFile(retired)})
 	}
 	return epoch.ConvertMiss(fmt.Errorf("directory %q: %w in epoch %d", directory, model.ErrNotFound, epoch.Number))
 }

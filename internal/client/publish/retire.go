@@ -132,7 +132,7 @@ func (p *Publisher) selectRetiredVersions(ctx context.Context, path string, opti
 		}
 	}
 	if len(files) == 0 && !options.Recursive {
-		if err := p.checkNotDirectory(ctx, path, options.Epoch); err != nil {
+		if err := p.checkNotDirectory(ctx, path, options.Epoch); err != nil && (!isKnown || !errors.As(err, new(*model.RetiredError))) {
 			return nil, err
 		}
 	}

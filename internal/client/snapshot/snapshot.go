@@ -197,7 +197,7 @@ func findPath(s Snapshot, archivePath string, epoch uint64) (file model.File, _ 
 	// A directory may have taken the path of a retired file.
 	err := listing.ScanDirectory(s.Context, s.client, model.Epoch{Number: epoch}, listing.Directory{Path: archivePath}, func(model.Child) bool { return false })
 	if errors.Is(err, model.ErrNotFound) {
-		err = cmp.Or(listing.CheckRetiredDirectory(s.Context, s.client, archivePath, epoch), fileErr, err)
+		err = cmp.Or(fileErr, err)
 	}
 	return file, err
 }

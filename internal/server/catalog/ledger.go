@@ -182,9 +182,18 @@ func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint
 	case availability == manifest.Retired:
 		err = newRetiredError(path, entry.RetiredEpoch, entry.Reason, entry.Object.ID)
 	default:
-		err = fmt.Errorf("path=%q: %w in epoch=%d", path, lookup.ErrNotFound, epoch)
+		err = cmp.Or(checkNotRetired(tree, path, epoch), fmt.Errorf("path=%q: %w in epoch=%d", path, lookup.ErrNotFound, epoch))
 	}
 	return lookup.File{}, err
+}
+
+// checkNotRetired returns the error of a retired file if directory, which has no live one in epoch, has one.
+func checkNotRetired(tree manifest.Tree, directory string, epoch uint64) error {
+	entry, err := manifest.FindRetiredPathInTree(tree, directory, epoch)
+	if entry.IsRetired() {
+		return newRetiredError(entry.Path, entry.RetiredEpoch, entry.Reason, entry.Object.ID)
+	}
+	return err
 }
 
 func convertEntry(entry manifest.Entry) lookup.File {

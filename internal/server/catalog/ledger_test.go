@@ -97,7 +97,7 @@ func TestResolutionsFollowEveryEpoch(t *testing.T) {
 	store.RetireVersion("withdrawn", "d/f/g", deletedEpoch-1)
 	expect(byPath("d/f/g", lookup.LatestEpoch), none, lookup.ErrNotFound)
 	expect(byPath("d/f/g", deletedEpoch-1), none, lookup.ErrRetired)
-	expect(byPath("d", deletedEpoch), none, lookup.ErrNotFound)
+	expect(byPath("d", deletedEpoch), none, lookup.ErrRetired) // The path d/f is retired.
 }
 
 func TestListingKeepsItsEpochAcrossBatches(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
@@ -150,14 +149,17 @@ func (l *Ledger) listChildren(query lookup.ListQuery) ([]manifest.Child, error) 
 }
 
 func listBatch(tree manifest.Tree, query lookup.ListQuery) (children []manifest.Child, err error) {
-	if !query.IsRecursive {
-		return tree.List(query.Directory, query.AfterName, query.Epoch, query.BatchSize)
+	if prefix := manifest.FormatPrefix(query.Directory); query.IsRecursive {
+		after := manifest.Key{Path: prefix + query.AfterName, AddedEpoch: manifest.NewestEpoch}
+		err = tree.ScanLive(prefix, after, query.Epoch, func(entry manifest.Entry) bool {
+			children = append(children, manifest.Child{Name: entry.Path[len(prefix):], Entry: entry})
+			return len(children) < query.BatchSize
+		})
+	} else {
+		children, err = tree.List(query.Directory, query.AfterName, query.Epoch, query.BatchSize)
 	}
-	prefix := strings.TrimPrefix(query.Directory+"/", "/")
-	after := manifest.Key{Path: prefix + query.AfterName, AddedEpoch: manifest.NewestEpoch}
-	err = tree.ScanLive(prefix, after, query.Epoch, func(entry manifest.Entry) bool {
-		children = append(children, manifest.Child{Name: entry.Path[len(prefix):], Entry: entry})
-		return len(children) < query.BatchSize
-	})
+	if err == nil && len(children) == 0 && query.AfterName == "" {
+		err = checkNotRetired(tree, query.Directory, query.Epoch)
+	}
 	return children, err
 }

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -101,9 +102,17 @@ func (d *dashboard) buildFiles(current *page, query url.Values) error {
 	case query.Has("epoch"):
 		err = pageError{fmt.Errorf("the archive had no file %q by epoch %d", archivePath, epoch), http.StatusNotFound}
 	default:
-		err = pageError{fmt.Errorf("the archive has no file or directory %q", archivePath), http.StatusNotFound}
+		err = explainMissingDirectory(tree, archivePath)
 	}
 	return err
+}
+
+func explainMissingDirectory(tree manifest.Tree, directory string) error {
+	retired, err := manifest.FindRetiredPathInTree(tree, directory, manifest.NewestEpoch)
+	if retired.IsRetired() {
+		return pageError{fmt.Errorf("the directory %q has no file left: %q was retired in epoch %d: %s", directory, retired.Path, retired.RetiredEpoch, retired.Reason), http.StatusGone}
+	}
+	return cmp.Or[error](err, pageError{fmt.Errorf("the archive has no file or directory %q", directory), http.StatusNotFound})
 }
 
 func (d *dashboard) buildListing(current *page, state *ledger.State, directory, after string) (listing, error) {

@@ -78,3 +78,12 @@ func TestDashboardPrefixRedirectsToTheOverview(t *testing.T) {
 		}
 	}
 }
+
+func TestDirectoryOfRetiredFilesIsGone(t *testing.T) {
+	f := newFixture(t, 9, 9)
+	f.ledger.Publish(map[string][]byte{"surveys/old/a.csv": {1}})
+	f.ledger.Retire("personal data", "surveys/old/a.csv")
+	if body := f.fetchPage(t, filesPage+"surveys/old", http.StatusGone); !strings.Contains(body, "personal data") {
+		t.Errorf("body=%q, expected the reason", body)
+	}
+}

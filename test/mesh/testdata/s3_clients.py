@@ -2,7 +2,7 @@
 
 `s3_clients.py write DIRECTORY` adds a partitioned Parquet table and a sparse Zarr array to DIRECTORY.
 `s3_clients.py check DIRECTORY ENDPOINT` expects DIRECTORY to be published as `tree`,
-and the archive to have the file `chunks/kept` and the retired file `chunks/retired`.
+and the archive to have the file `chunks/kept`, the retired file `chunks/retired` and the retired directory `withdrawn`.
 """
 
 import sys
@@ -94,6 +94,14 @@ class S3ClientTest(unittest.TestCase):
 
     def test_retired_file_is_not_absent(self) -> None:
         self.assertNotIsInstance(self.read_retired_file_after_a_listing(False), FileNotFoundError)
+
+    def test_retired_directory_is_neither_absent_nor_empty(self) -> None:
+        file_system = s3fs.S3FileSystem(**self.storage_options, use_listings_cache=False)
+        for read in (file_system.ls, file_system.find, file_system.info):
+            with self.assertRaises(OSError) as raised:
+                read("files/withdrawn")
+            self.assertNotIsInstance(raised.exception, FileNotFoundError)
+        self.assertFalse(file_system.exists("files/withdrawn/unwritten"))
 
     def test_retired_file_is_absent_with_the_listings_cache(self) -> None:
         """A limit in the threat model: s3fs answers from its cached listing, without a request."""

@@ -17,7 +17,7 @@ import (
 var (
 	// ErrNotFound is wrapped by a Catalog's error for an unknown reference or epoch.
 	ErrNotFound = errors.New("not found")
-	// ErrRetired is wrapped by a Catalog's error for a retired file.
+	// ErrRetired is wrapped by a Catalog's error for a retired file or directory.
 	ErrRetired = errors.New("retired")
 	// ErrIsDirectory is wrapped by a Catalog's error for a path that has files below it.
 	ErrIsDirectory = errors.New("is a directory")
@@ -106,6 +106,7 @@ type Catalog interface {
 	// ConfirmEpoch returns the epoch in which to answer now. isConfirmed is set if a freshness certificate covers it.
 	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
 	// List visits entries in byte order until visit returns an error. An unknown directory has none.
+	// A directory that has only retired files is ErrRetired, unless query.AfterName is set.
 	List(ctx context.Context, query ListQuery, visit func(ListEntry) error) error
 	// ScanVersions visits the versions of file.Path that were added after afterEpoch, oldest first
 	// and retired ones included, up to file itself.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -312,7 +313,7 @@ func (r *recorder) listFiles(ctx context.Context, random *rand.Rand) {
 	for file, err := range reader.Walk(ctx, r.directory, epoch.Number) {
 		if err == nil {
 			listing.Digests[strings.TrimPrefix(file.Path, r.directory+"/")] = history.FormatDigest(file.SHA256[:])
-		} else if classifyError(err) != history.OutcomeNotFound {
+		} else if classifyError(err) != history.OutcomeNotFound && !errors.As(err, new(*client.RetiredError)) {
 			return
 		}
 	}
