@@ -96,6 +96,7 @@ func (r Repair) ExplainHealth() (sentences []string) {
 	addSentence(r.NoHolderFileCount, "file has", "files have", " no audited holder, and may be unreadable until one returns.")
 	addSentence(r.UnknownFileCount, "file has", "files have", " an unknown number of holders, since a mirror has not sent a part of its inventory.")
 	addSentence(r.countBelowTarget(), "safe file is", "safe files are", fmt.Sprintf(" below the target of %d.", r.HolderTarget))
+	addSentence(r.UnknownSafeFileCount, "of them may have", "of them may have", " a further holder, since a mirror has not sent a part of its inventory.")
 	addSentence(r.NewFileCount, "new file awaits its", "new files await their", " first audit.")
 	return sentences
 }

@@ -84,6 +84,8 @@ type Repair struct {
 	// Of the files at risk, UnknownFileCount may have more holders than are counted, since a server has not sent
 	// a part of its inventory. They are not among those without a holder.
 	UnknownFileCount int64 `json:"unknown_file_count,omitempty"`
+	// UnknownSafeFileCount safe files below HolderTarget may have more holders for the same reason.
+	UnknownSafeFileCount int64 `json:"unknown_safe_file_count,omitempty"`
 	// NewFileCount files have too few holders, but are not at risk, since their first audits are not due.
 	NewFileCount int64 `json:"new_file_count"`
 	// LacksOperators means that fewer than SafeHolderCount operators have a verified server.

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
+	"sort"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
 // Health describes the whole archive as one server sees it.
@@ -29,8 +33,13 @@ type Health struct {
 	// NewFileCount files would be at risk if their audits were due.
 	NoHolderFileCount, CopiedFileCount, NewFileCount int64
 	// UnknownFileCount files at risk have a server with [audit.CoverageUnknown]. They are not among those without a holder.
-	UnknownFileCount int64
+	// UnknownSafeFileCount safe files below the target have such a server too.
+	UnknownFileCount, UnknownSafeFileCount int64
 }
+
+// safeShardWaitLimit bounds the wait for the inventory pages of safe shards, for each operator and twice that in all,
+// so that withholding them delays no report of a risk. Later scans continue with the cached pages.
+const safeShardWaitLimit = time.Second
 
 // ShardHealth describes a shard with FileCount files at risk, the rarest with HolderCount holders.
 type ShardHealth struct {
@@ -44,20 +53,17 @@ func CopyTimers(p *Planner) *Planner {
 	return &Planner{policy: p.policy, self: p.self, startedAt: p.startedAt, epochs: slices.Clone(p.epochs), filledAt: maps.Clone(p.filledAt)}
 }
 
-// MeasureHealth scans every shard, and the files of those at risk in which a holder has a gap. It changes no timer.
+// MeasureHealth scans every shard, and the files of those below the target that a holder has only in part. It changes no timer.
 // It may wait for inventory pages, up to [audit.ScanWaitLimit] for each operator.
 func (p *Planner) MeasureHealth(input Input) Health {
 	v, resolver := p.newView(input), audit.NewResolver(context.Background(), input.Snapshot, audit.ScanWaitLimit)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*safeShardWaitLimit)
+	defer cancel()
+	safeShardResolver := audit.NewResolver(ctx, input.Snapshot, safeShardWaitLimit)
 	health := Health{IsStarting: p.isStarting(input.Now), Target: v.target, Threshold: v.threshold, FileCountByHolders: make([]int64, v.target+1)}
 	var usable []bool
 	if !health.IsStarting {
 		usable = v.listUsable()
-	}
-	hasGap := make([]bool, p.policy.ShardCount())
-	for _, server := range v.servers {
-		for shard := range server.Audited.Incomplete.Intersect(server.Audited.Shards).All() {
-			hasGap[shard] = true
-		}
 	}
 	var buffer [32]*audit.ServerStatus
 	for shard := range uint32(p.policy.ShardCount()) {
@@ -69,14 +75,13 @@ func (p *Planner) MeasureHealth(input Input) Health {
 		window, epoch := shardWindow{shard, v.findWindow(shard, usable)}, v.getRequiredEpoch(shard)
 		holders, missingIDs := v.appendHolders(buffer[:0], window, epoch, selectAudited)
 		earlierNoHolderCount := health.FileCountByHolders[0]
-		atRisk := ShardHealth{Shard: shard, HolderCount: v.countCopies(holders, shard, nil)}
-		completeHolderCount := atRisk.HolderCount
+		atRisk, completeHolderCount := ShardHealth{Shard: shard, HolderCount: math.MaxInt}, v.countCopies(holders, shard, nil)
 		record := func(holderCount int, fileCount int64) {
 			for len(health.FileCountByHolders) <= holderCount {
 				health.FileCountByHolders = append(health.FileCountByHolders, 0)
 			}
 			health.FileCountByHolders[holderCount] += fileCount
-			if holderCount <= v.threshold {
+			if holderCount <= v.threshold && fileCount > 0 {
 				atRisk.HolderCount, atRisk.FileCount = min(atRisk.HolderCount, holderCount), atRisk.FileCount+fileCount
 			}
 		}
@@ -86,13 +91,17 @@ func (p *Planner) MeasureHealth(input Input) Health {
 		for id := range missingIDs {
 			counts = append(counts, v.countFileCopies(holders, id, selectAudited))
 		}
-		isAtRisk := completeHolderCount <= v.threshold || slices.ContainsFunc(counts, func(count int) bool { return count <= v.threshold })
 		var unknown unknownFiles
-		if isAtRisk && hasGap[shard] {
-			if fileCounts, fileUnknown := countHoldersByFile(v, resolver, window, epoch); int64(len(fileCounts)) == summary.FileCount {
+		if lowestCount := slices.Min(append(counts, completeHolderCount)); lowestCount < v.target {
+			selected := resolver
+			if lowestCount > v.threshold {
+				selected = safeShardResolver
+			}
+			if fileCounts, fileUnknown := countHoldersByFile(v, selected, window, epoch); int64(len(fileCounts)) == summary.FileCount {
 				counts, unknown = fileCounts, fileUnknown
 			}
 		}
+		health.UnknownSafeFileCount += unknown.safeCount
 		slices.Sort(counts)
 		for _, count := range counts[:min(int64(len(counts)), summary.FileCount)] {
 			record(count, 1)
@@ -116,28 +125,38 @@ func (p *Planner) MeasureHealth(input Input) Health {
 	return health
 }
 
-// unknownFiles counts the files that may have a further holder.
-type unknownFiles struct{ atRiskCount, noHolderCount int64 }
+// unknownFiles counts the files below the target that may have a further holder.
+type unknownFiles struct{ safeCount, atRiskCount, noHolderCount int64 }
 
-// countHoldersByFile returns the holder count of each file of the window's shard, or nil if no holder has a gap in it or the files are unknown.
+// countHoldersByFile returns the holder count of each file of the window's shard. It returns nil if every holder has
+// the shard through requiredEpoch, listed files aside, or if the files are unknown.
 func countHoldersByFile(v *view, resolver *audit.Resolver, window shardWindow, requiredEpoch uint64) (counts []int, unknown unknownFiles) {
 	shard := window.shard
-	holders, _ := v.appendHolders(nil, window, 0, selectAudited)
-	if v.VisitFiles == nil || !slices.ContainsFunc(holders, func(server *audit.ServerStatus) bool { return server.Audited.Incomplete.Contains(shard) }) {
+	isPartial := func(server *audit.ServerStatus) bool { return !coversShard(&server.Audited, shard, requiredEpoch) }
+	candidates := slices.DeleteFunc(v.Snapshot.ShardHolders(shard), func(server *audit.ServerStatus) bool {
+		return !slices.ContainsFunc(window.servers, func(index placement.ServerIndex) bool { return v.servers[index].OperatorIndex == server.OperatorIndex })
+	})
+	if v.VisitFiles == nil || !slices.ContainsFunc(candidates, isPartial) {
 		return nil, unknownFiles{}
 	}
+	// For each file, the first server of an operator that has it counts, so own copies come first.
+	sort.SliceStable(candidates, func(a, b int) bool { return hasOwnCopy(candidates[a], shard) && !hasOwnCopy(candidates[b], shard) })
 	err := v.VisitFiles(shard, func(id content.ID, addedEpoch uint64) {
-		isUnknown := false
-		count := v.countCopies(holders, shard, func(server *audit.ServerStatus) bool {
+		holders, isUnknown := holderSet{view: v}, false
+		count := v.countCopies(candidates, shard, func(server *audit.ServerStatus) bool {
 			coverage := resolver.CheckAudited(server, id, min(addedEpoch, requiredEpoch)) // The audits of later files are not due.
 			isUnknown = isUnknown || coverage == audit.CoverageUnknown
-			return coverage != audit.Covered
+			return coverage != audit.Covered || !holders.add(server)
 		})
-		if counts = append(counts, count); isUnknown && count <= v.threshold {
-			unknown.atRiskCount++
-		}
-		if isUnknown && count == 0 {
+		switch counts = append(counts, count); {
+		case !isUnknown || count >= v.target:
+		case count > v.threshold:
+			unknown.safeCount++
+		case count == 0:
 			unknown.noHolderCount++
+			fallthrough
+		default:
+			unknown.atRiskCount++
 		}
 	})
 	if err != nil {

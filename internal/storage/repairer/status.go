@@ -36,7 +36,7 @@ func (s *Service) measureHealth(input repair.Input, maxAge time.Duration) health
 	maxAge = max(maxAge, s.config.Policy.RepairStartTimeout/time.Duration(s.config.Policy.ShardCount())*time.Duration(cache.ShardCount), healthIntervalFactor*cache.duration)
 	s.plannerMutex.Lock()
 	revision := s.planRevision
-	if (revision > 0 && cache.planRevision == revision && cache.roots == roots && cache.UnknownFileCount == 0) || input.Now.Sub(cache.measuredAt) < maxAge {
+	if (revision > 0 && cache.planRevision == revision && cache.roots == roots && cache.UnknownFileCount+cache.UnknownSafeFileCount == 0) || input.Now.Sub(cache.measuredAt) < maxAge {
 		s.plannerMutex.Unlock()
 		return *cache
 	}
@@ -76,7 +76,7 @@ func (s *Service) Status() protocol.RepairReport {
 		IsStarting: health.IsStarting, HolderTarget: health.Target, SafeHolderCount: health.Threshold + 1,
 		FilesByHolderCount: health.FileCountByHolders, AtRiskFileCount: health.AtRiskFileCount,
 		NoHolderFileCount: health.NoHolderFileCount, CopiedFileCount: health.CopiedFileCount, NewFileCount: health.NewFileCount,
-		UnknownFileCount: health.UnknownFileCount, Incident: health.incidents.incident,
+		UnknownFileCount: health.UnknownFileCount, UnknownSafeFileCount: health.UnknownSafeFileCount, Incident: health.incidents.incident,
 	}
 	var verified []*audit.ServerStatus
 	repairerCounts, bytesPerSecond := map[uint32]int{}, 0.0
