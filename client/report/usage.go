@@ -3,7 +3,8 @@ package report
 import "time"
 
 // UsageNotice labels every form of a [Usage].
-const UsageNotice = "Downloads, bytes, free space and availability are the servers' own statements, and carry no proof. Audited bytes follow from signed audits."
+const UsageNotice = "Downloads, bytes, free space and availability are the servers' own statements, and carry no proof. " +
+	"Downloads and bytes omit each read whose first request was lost while a second one was answered. Audited bytes follow from signed audits."
 
 // Usage accounts for the days from From to To, in UTC. docs/manual/reports.md defines its numbers.
 // A nil number is unknown. A sum omits MissingServers, and stops at math.MaxInt64.

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 )
 
@@ -42,27 +41,23 @@ type serverAccount struct {
 	counts                usage.Counts
 	freeBytes             int64
 	firstCountedDay       usage.Day
-	// unrecordedDays are those that it has marked so. It is not asked for days long before firstCountedDay.
-	unrecordedDays []usage.Day
-	timeline       history.Timeline
-	err            error
+	// measureTime returns for how long the logs have observed it, and have seen it verified, in a period.
+	measureTime func(start, end time.Time) (observed, verified time.Duration)
+	// lostDays lack the counts of a period in which it was verified.
+	lostDays []usage.Day
+	err      error
 }
 
 // maxUncountedDuration exceeds the time for which a stopped server stays verified.
 const maxUncountedDuration = 10 * time.Minute
 
-// checkDays sets err if the server has no record of a day from firstDay to lastDay on which the logs say that it served readers.
-func (s *serverAccount) checkDays(firstDay, lastDay usage.Day, measure func(start, end time.Time) (observed, verified time.Duration)) {
-	var lostDays []usage.Day
-	for day := firstDay; day <= lastDay && s.err == nil; day++ {
-		if day < s.firstCountedDay || slices.Contains(s.unrecordedDays, day) {
-			if _, verified := measure(day.Start(), (day + 1).Start()); verified > maxUncountedDuration {
-				lostDays = append(lostDays, day)
-			}
+// checkDay adds day to lostDays if the logs say that the server served readers outside its countedMinutes.
+func (s *serverAccount) checkDay(day usage.Day, countedMinutes usage.Minutes) {
+	for start, end := range countedMinutes.ListGaps(day) {
+		if _, verified := s.measureTime(start, end); verified > maxUncountedDuration {
+			s.lostDays = append(s.lostDays, day)
+			return
 		}
-	}
-	if len(lostDays) > 0 {
-		s.err = fmt.Errorf("it has lost its counts of dayCount=%d on which it was verified, from %s to %s", len(lostDays), lostDays[0], lostDays[len(lostDays)-1])
 	}
 }
 
@@ -73,11 +68,18 @@ func collectStatements(ctx context.Context, fetch fetchFunc, operators []*operat
 	for _, operator := range operators {
 		operatorTasks.Go(func() {
 			for to := totals.lastDay; to >= totals.firstDay; to -= usage.MaxDayCount {
+				from := max(totals.firstDay, to-usage.MaxDayCount+1)
 				var spent atomic.Int64
 				var requests errgroup.Group
 				requests.SetLimit(operatorRequestCount)
 				for _, server := range operator.servers {
-					if server.err != nil || server.hasAnswered && to < server.firstCountedDay {
+					if server.err != nil {
+						continue
+					}
+					if server.hasAnswered && to < server.firstCountedDay {
+						for day := from; day <= to; day++ {
+							server.checkDay(day, usage.Minutes{})
+						}
 						continue
 					}
 					requests.Go(func() error {
@@ -85,13 +87,18 @@ func collectStatements(ctx context.Context, fetch fetchFunc, operators []*operat
 						defer func() { <-slots }()
 						startedAt := time.Now()
 						if server.err = errTooSlow; time.Duration(spent.Load()) < operatorTimeBudget {
-							server.err = addStatement(ctx, fetch, server, totals, max(totals.firstDay, to-usage.MaxDayCount+1), to)
+							server.err = addStatement(ctx, fetch, server, totals, from, to)
 						}
 						spent.Add(int64(time.Since(startedAt)))
 						return nil
 					})
 				}
 				_ = requests.Wait() // Each server has its own error.
+			}
+			for _, server := range operator.servers {
+				if days := server.lostDays; server.err == nil && len(days) > 0 {
+					server.err = fmt.Errorf("it has lost counts of dayCount=%d on which it was verified, from %s to %s", len(days), slices.Min(days), slices.Max(days))
+				}
 			}
 		})
 	}
@@ -111,10 +118,8 @@ func addStatement(ctx context.Context, fetch fetchFunc, server *serverAccount, t
 	if statement.Server != server.ID {
 		return fmt.Errorf("its URL is answered by server=%s", statement.Server)
 	}
-	for day := from; day <= to; day++ {
-		if statement.UnrecordedDays>>(day-from)&1 != 0 {
-			server.unrecordedDays = append(server.unrecordedDays, day)
-		}
+	for dayIndex, minutes := range statement.CountedMinutes {
+		server.checkDay(from+usage.Day(dayIndex), minutes)
 	}
 	server.counts = server.counts.Add(totals.addStatement(statement, from))
 	server.hasAnswered, server.freeBytes, server.firstCountedDay = true, statement.FreeBytes, min(max(statement.FirstCountedDay, 0), totals.lastDay+1)

@@ -8,11 +8,13 @@ import (
 	"math"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 )
@@ -24,20 +26,25 @@ func createOperator(name string, serverCount int) *operatorAccount {
 	operator := &operatorAccount{name: name}
 	for index := range serverCount {
 		id := signing.PublicKey(signing.HashBytes("test", fmt.Append(nil, name, " ", index)))
-		operator.servers = append(operator.servers, &serverAccount{Server: report.Server{ID: id, Name: fmt.Sprint(index), Operator: name}, isActive: true})
+		operator.servers = append(operator.servers, &serverAccount{Server: report.Server{ID: id, Name: fmt.Sprint(index), Operator: name}, isActive: true, measureTime: history.Timeline{}.Measure})
 	}
 	return operator
 }
 
-// answerRoute returns statement with counts on each day of route.
-func answerRoute(route string, statement usage.Statement, counts map[string]usage.Counts) ([]byte, error) {
+func parseRoute(route string) (from, to usage.Day, _ error) {
 	parsed, _ := url.Parse(route)
 	from, fromErr := usage.ParseDay(parsed.Query().Get("from"))
 	to, toErr := usage.ParseDay(parsed.Query().Get("to"))
+	return from, to, errors.Join(fromErr, toErr)
+}
+
+// answerRoute returns statement with counts on each day of route.
+func answerRoute(route string, statement usage.Statement, counts map[string]usage.Counts) ([]byte, error) {
+	from, to, err := parseRoute(route)
 	for range to - from + 1 {
-		statement.AppendDay(counts)
+		statement.AppendDay(counts, usage.Minutes{})
 	}
-	return signing.Encode(statement), errors.Join(fromErr, toErr)
+	return signing.Encode(statement), err
 }
 
 func TestLiarsAndSilentServersDoNotBreakTheReport(t *testing.T) {
@@ -84,35 +91,51 @@ func TestLiarsAndSilentServersDoNotBreakTheReport(t *testing.T) {
 	})
 }
 
-func TestServerThatHasLostDaysIsNamed(t *testing.T) {
-	statements := map[string]usage.Statement{
-		"wiped": {FirstCountedDay: today - 1}, "restored": {UnrecordedDays: 0b110}, "new": {FirstCountedDay: today - 1}, "stopped": {UnrecordedDays: 0b110}, "idle": {},
+func TestServerThatHasLostCountsIsNamed(t *testing.T) {
+	const dayCount = 2 * usage.MaxDayCount
+	noon := today.Start().Add(12 * time.Hour)
+	// Each server lacks the counts of one period. Those whose names start with "stopped" or "new" were verified for a minute of it.
+	gaps := map[string][2]time.Time{
+		"wiped": {{}, (today - 1).Start()}, "new": {{}, (today - 1).Start()}, "idle": {},
+		"restored": {(today - 3).Start(), (today - 1).Start()}, "stopped": {(today - 3).Start(), (today - 1).Start()},
+		"restored today": {noon, noon.Add(11 * time.Minute)}, "stopped today": {noon, noon.Add(time.Hour)},
 	}
 	var operators []*operatorAccount
-	for _, name := range slices.Sorted(maps.Keys(statements)) {
+	for _, name := range slices.Sorted(maps.Keys(gaps)) {
 		operators = append(operators, createOperator(name, 1))
-	}
-	totals := newTotals(today-4, today, nil)
-	collectStatements(t.Context(), func(_ context.Context, server report.Server, route string, _ int64) ([]byte, error) {
-		statement := statements[server.Operator]
-		statement.Server = server.ID
-		return answerRoute(route, statement, nil)
-	}, operators, totals)
-	for _, operator := range operators {
-		operator.servers[0].checkDays(today-4, today, func(start, end time.Time) (observed, verified time.Duration) {
-			if operator.name == "new" || operator.name == "stopped" {
+		operators[len(operators)-1].servers[0].measureTime = func(start, end time.Time) (observed, verified time.Duration) {
+			if name == "new" || strings.HasPrefix(name, "stopped") {
 				return end.Sub(start), time.Minute
 			}
 			return end.Sub(start), end.Sub(start)
-		})
+		}
 	}
+	totals := newTotals(today-dayCount+1, today, nil)
+	collectStatements(t.Context(), func(_ context.Context, server report.Server, route string, _ int64) ([]byte, error) {
+		statement, gap := usage.Statement{Server: server.ID}, gaps[server.Operator]
+		if gap[0].IsZero() {
+			statement.FirstCountedDay = usage.GetDay(gap[1])
+		}
+		from, to, err := parseRoute(route)
+		for day := from; day <= to; day++ {
+			var minutes usage.Minutes
+			for instant := day.Start(); usage.GetDay(instant) == day; instant = instant.Add(time.Minute) {
+				if instant.Before(gap[0]) || !instant.Before(gap[1]) {
+					minutes.Add(usage.GetMinute(instant))
+				}
+			}
+			statement.AppendDay(nil, minutes)
+		}
+		return signing.Encode(statement), err
+	}, operators, totals)
 	var actual []string
 	for _, server := range totals.describe(operators).MissingServers {
 		actual = append(actual, server.Operator+": "+server.Reason)
 	}
 	expected := []string{
-		"restored: it has lost its counts of dayCount=2 on which it was verified, from 2024-10-01 to 2024-10-02",
-		"wiped: it has lost its counts of dayCount=3 on which it was verified, from 2024-09-30 to 2024-10-02",
+		"restored: it has lost counts of dayCount=2 on which it was verified, from 2024-10-01 to 2024-10-02",
+		"restored today: it has lost counts of dayCount=1 on which it was verified, from 2024-10-04 to 2024-10-04",
+		"wiped: it has lost counts of dayCount=60 on which it was verified, from 2024-08-04 to 2024-10-02",
 	}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("missing servers = %q, expected %q", actual, expected)
@@ -129,7 +152,7 @@ func BenchmarkLargeReport(b *testing.B) {
 		counts[dataSets[index]] = usage.Counts{DownloadCount: 290, ByteCount: 290 << 20}
 	}
 	for range 30 {
-		statement.AppendDay(counts)
+		statement.AppendDay(counts, usage.Minutes{})
 	}
 	b.SetBytes(1300 * int64(len(signing.Encode(statement))))
 	for b.Loop() {

@@ -47,14 +47,13 @@ func FetchUsage(ctx context.Context, c *session.Client, from, to time.Time, omit
 	}
 	totals := newTotals(firstDay, lastDay, dataSets)
 	operators := groupByOperator(snapshot, omittedOperators)
-	collectStatements(ctx, newFetcher(c), operators, totals)
 	fetches.Wait()
 	for _, operator := range operators {
 		for _, server := range operator.servers {
-			server.timeline = view.BuildTimeline(server.ID)
-			server.checkDays(firstDay, lastDay, server.timeline.Measure)
+			server.measureTime = view.BuildTimeline(server.ID).Measure
 		}
 	}
+	collectStatements(ctx, newFetcher(c), operators, totals)
 	result := totals.describe(operators)
 	result.Archive, result.CreatedAt = c.Genesis.Name, snapshot.Time.UTC()
 	for index, operator := range operators {
@@ -113,7 +112,7 @@ func groupByOperator(snapshot *audit.Snapshot, omittedOperators []string) []*ope
 func addAvailability(row *report.OperatorUsage, operator *operatorAccount, start, end time.Time) {
 	var observedSeconds, verifiedSeconds float64
 	for _, server := range operator.servers {
-		observed, verified := server.timeline.Measure(start, end)
+		observed, verified := server.measureTime(start, end)
 		observedSeconds, verifiedSeconds = observedSeconds+observed.Seconds(), verifiedSeconds+verified.Seconds()
 	}
 	if row.ObservedSeconds = int64(observedSeconds); observedSeconds > 0 {

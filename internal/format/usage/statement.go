@@ -58,14 +58,14 @@ type Statement struct {
 	DataSets        []string `cbor:"4,keyasint,omitempty"`
 	// Days has, for each day, rows of three LEB128 numbers: an index of DataSets, the downloads and the bytes.
 	Days [][]byte `cbor:"5,keyasint"`
-	// UnrecordedDays has bit n set if the server has no record of Days[n], not even an empty one: it did not run, or has lost it.
-	UnrecordedDays uint32 `cbor:"6,keyasint,omitempty"`
+	// CountedMinutes has, for each day, the minutes whose reads Days includes. In the others the server did not run, or it has lost their counts.
+	CountedMinutes []Minutes `cbor:"6,keyasint"`
 
 	indexes map[string]int
 }
 
 // AppendDay adds the next day. The data sets after the first [MaxDataSetCount] count as [NoDataSet].
-func (s *Statement) AppendDay(counts map[string]Counts) {
+func (s *Statement) AppendDay(counts map[string]Counts, countedMinutes Minutes) {
 	if s.indexes == nil {
 		s.DataSets, s.indexes = []string{NoDataSet}, map[string]int{NoDataSet: 0}
 	}
@@ -80,13 +80,13 @@ func (s *Statement) AppendDay(counts map[string]Counts) {
 			rows = binary.AppendUvarint(rows, uint64(number))
 		}
 	}
-	s.Days = append(s.Days, rows)
+	s.Days, s.CountedMinutes = append(s.Days, rows), append(s.CountedMinutes, countedMinutes)
 }
 
 // ParseStatement accepts only a statement of dayCount days whose numbers are possible.
 func ParseStatement(encoded []byte, dayCount int) (*Statement, error) {
 	s, err := signing.Decode[Statement](encoded)
-	if err == nil && (len(s.Days) != dayCount || len(s.DataSets) > MaxDataSetCount+1 || uint64(s.FreeBytes) > maxFreeBytes) {
+	if err == nil && (len(s.Days) != dayCount || len(s.CountedMinutes) != dayCount || len(s.DataSets) > MaxDataSetCount+1 || uint64(s.FreeBytes) > maxFreeBytes) {
 		err = fmt.Errorf("dayCount=%d, dataSetCount=%d or freeBytes=%d is out of range", len(s.Days), len(s.DataSets), s.FreeBytes)
 	}
 	for dayIndex := 0; dayIndex < len(s.Days) && err == nil; dayIndex++ {

@@ -12,7 +12,7 @@ import (
 
 func encodeDay(counts map[string]Counts) []byte {
 	var statement Statement
-	statement.AppendDay(counts)
+	statement.AppendDay(counts, Minutes{})
 	return signing.Encode(statement)
 }
 
@@ -32,9 +32,10 @@ func TestImpossibleStatementIsRefused(t *testing.T) {
 		"negative count":      encodeDay(map[string]Counts{"a": {-1, 0}}),
 		"sum above the limit": encodeDay(map[string]Counts{"a": {0, maxDailyBytes}, "b": {0, 1}}),
 		"no days":             signing.Encode(Statement{Days: [][]byte{}}),
-		"negative free space": signing.Encode(Statement{Days: [][]byte{{}}, FreeBytes: -1}),
-		"unknown index":       signing.Encode(Statement{Days: [][]byte{{0, 1, 1}}}),
-		"short row":           signing.Encode(Statement{Days: [][]byte{{0, 1}}, DataSets: []string{"a"}}),
+		"no minutes":          signing.Encode(Statement{Days: [][]byte{{}}}),
+		"negative free space": signing.Encode(Statement{CountedMinutes: []Minutes{{}}, Days: [][]byte{{}}, FreeBytes: -1}),
+		"unknown index":       signing.Encode(Statement{CountedMinutes: []Minutes{{}}, Days: [][]byte{{0, 1, 1}}}),
+		"short row":           signing.Encode(Statement{CountedMinutes: []Minutes{{}}, Days: [][]byte{{0, 1}}, DataSets: []string{"a"}}),
 	} {
 		if _, err := ParseStatement(encoded, 1); err == nil {
 			t.Errorf("%s: the statement was accepted", name)
@@ -67,7 +68,7 @@ func TestDataSetsPastTheLimitCountAsNone(t *testing.T) {
 	for index := range 50_002 {
 		counts[strconv.Itoa(index)] = Counts{DownloadCount: 1}
 	}
-	statement.AppendDay(counts)
+	statement.AppendDay(counts, Minutes{})
 	parsed, err := ParseStatement(signing.Encode(statement), 1)
 	require.NoError(t, err)
 	actual := map[string]int64{}

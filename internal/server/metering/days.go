@@ -16,6 +16,8 @@ import (
 
 const (
 	dayFilePrefix, dayFileSuffix = "downloads-", ".tsv"
+	// minutePrefix starts the line that adds a counted minute to a day's file.
+	minutePrefix = "minute\t"
 	// maxStoredBytes bounds the files of past days together.
 	maxStoredBytes = 256 << 20
 )
@@ -28,6 +30,10 @@ func appendRow(lines []byte, name string, delta usage.Counts) []byte {
 	lines = append(strconv.AppendInt(lines, delta.DownloadCount, 10), '\t')
 	lines = append(strconv.AppendInt(lines, delta.ByteCount, 10), '\t')
 	return append(strconv.AppendQuote(lines, name), '\n')
+}
+
+func appendMinute(lines []byte, minute int) []byte {
+	return append(strconv.AppendInt(append(lines, minutePrefix...), int64(minute), 10), '\n')
 }
 
 func (d dayCounts) encode() (lines []byte) {
@@ -47,20 +53,46 @@ func formatDayPath(directory string, day usage.Day) string {
 	return filepath.Join(directory, dayFilePrefix+day.String()+dayFileSuffix)
 }
 
-// addFile adds the rows of a day's file, except damaged ones.
-func (d dayCounts) addFile(path string) error {
+// dayRecord is the content of a day's file. Its counts and its minutes are lost together.
+type dayRecord struct {
+	counts  dayCounts
+	minutes usage.Minutes
+}
+
+func (d *dayRecord) encode() []byte {
+	lines := d.counts.encode()
+	for minute := range d.minutes.All() {
+		lines = appendMinute(lines, minute)
+	}
+	return lines
+}
+
+// addFile adds the lines of a day's file. A damaged line may have had the counts of any minute, so none is then added.
+func (d *dayRecord) addFile(path string) error {
 	lines, err := appendlog.ReadLines(path)
 	if err != nil {
 		return err
 	}
+	minutes, isDamaged := d.minutes, false
 	for line := range lines {
+		if text, isMinute := bytes.CutPrefix(line, []byte(minutePrefix)); isMinute {
+			minute, err := strconv.Atoi(string(text))
+			minutes.Add(minute)
+			isDamaged = isDamaged || err != nil
+			continue
+		}
 		downloadText, rest, _ := bytes.Cut(line, []byte{'\t'})
 		byteText, quotedName, _ := bytes.Cut(rest, []byte{'\t'})
 		downloadCount, downloadErr := strconv.ParseInt(string(downloadText), 10, 64)
 		byteCount, byteErr := strconv.ParseInt(string(byteText), 10, 64)
 		if name, err := strconv.Unquote(string(quotedName)); errors.Join(downloadErr, byteErr, err) == nil {
-			d.add(name, usage.Counts{DownloadCount: downloadCount, ByteCount: byteCount})
+			d.counts.add(name, usage.Counts{DownloadCount: downloadCount, ByteCount: byteCount})
+		} else {
+			isDamaged = true
 		}
+	}
+	if !isDamaged {
+		d.minutes = minutes
 	}
 	return nil
 }

@@ -5,12 +5,11 @@
 package metering
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -46,12 +45,14 @@ type Meter struct {
 	// openDays has the current day, and the earlier ones whose files lack some of their counts.
 	openDays map[usage.Day]*openDay
 	firstDay usage.Day
+	// flushedAt is the time since which reads are pending, or zero before the first flush.
+	flushedAt time.Time
 }
 
 type openDay struct {
 	writer appendlog.Writer
-	// counts includes the file's once isLoaded is set. Until then, a write would lose those.
-	counts            dayCounts
+	// dayRecord includes the file's once isLoaded is set. Until then, a write would lose that.
+	dayRecord
 	isLoaded, isSaved bool
 }
 
@@ -85,7 +86,8 @@ func (m *Meter) flushLocked() error {
 	if m.dataSets == nil {
 		m.dataSets = loadDataSetIndex(filepath.Join(m.config.Directory, "data-sets.jsonl"))
 	}
-	state, today := m.config.Ledger.Current(), usage.GetDay(m.config.Now())
+	now := m.config.Now()
+	state, today := m.config.Ledger.Current(), usage.GetDay(now)
 	// After a failure, the data sets of the previous epoch apply.
 	errs := []error{m.dataSets.update(manifest.Tree{Root: state.Tree.Root, Source: catalog.UncachedPages{Ledger: m.config.Ledger}}, state.Header.Epoch)}
 	deltas := dayCounts{}
@@ -95,13 +97,15 @@ func (m *Meter) flushLocked() error {
 		}
 	}
 	if m.openDays[today] == nil {
-		m.openDays[today] = &openDay{writer: appendlog.Writer{Path: formatDayPath(m.config.Directory, today)}, counts: dayCounts{}}
+		m.openDays[today] = &openDay{writer: appendlog.Writer{Path: formatDayPath(m.config.Directory, today)}, dayRecord: dayRecord{counts: dayCounts{}}}
 		firstDay, err := deleteOldDays(m.config.Directory, today)
 		m.firstDay, errs = firstDay, append(errs, err)
 	}
-	errs = append(errs, m.openDays[today].save(deltas))
+	// A flush may be late, after a hung disk, and still has every read since the previous one.
+	firstMinute := max(0, int(cmp.Or(m.flushedAt, now).Sub(today.Start())/time.Minute))
+	m.flushedAt, errs = now, append(errs, m.openDays[today].save(deltas, firstMinute, usage.GetMinute(now)+1))
 	for day, open := range m.openDays {
-		if day != today && (open.save(nil) == nil || day < today-history.RetentionDays) {
+		if day != today && (open.save(nil, 0, 0) == nil || day < today-history.RetentionDays) {
 			delete(m.openDays, day)
 		} else {
 			m.firstDay = min(m.firstDay, day)
@@ -110,16 +114,23 @@ func (m *Meter) flushLocked() error {
 	return errors.Join(errs...)
 }
 
-func (d *openDay) save(deltas dayCounts) (err error) {
+// save adds deltas, the counts of the minutes from firstMinute until before endMinute.
+func (d *openDay) save(deltas dayCounts, firstMinute, endMinute int) (err error) {
 	if !d.isLoaded {
-		err = d.counts.addFile(d.writer.Path)
+		err = d.addFile(d.writer.Path)
 		d.isLoaded = err == nil
 	}
 	for name, delta := range deltas {
 		d.counts.add(name, delta)
 	}
-	if err == nil && (len(deltas) > 0 || !d.isSaved) {
-		err = d.writer.Append(deltas.encode(), d.counts.encode)
+	lines := deltas.encode()
+	for minute := firstMinute; minute < endMinute; minute++ {
+		if d.minutes.Add(minute) {
+			lines = appendMinute(lines, minute)
+		}
+	}
+	if err == nil && (len(lines) > 0 || !d.isSaved) {
+		err = d.writer.Append(lines, d.encode)
 	}
 	d.isSaved = err == nil
 	return err
@@ -131,7 +142,7 @@ func (m *Meter) buildStatement(from, to usage.Day) (statement usage.Statement, e
 	m.mutex.Lock()
 	_ = m.flushLocked() // Run reports the error.
 	for day, current := range m.openDays {
-		open[day] = openDay{counts: maps.Clone(current.counts), isLoaded: current.isLoaded}
+		open[day] = openDay{dayRecord: dayRecord{maps.Clone(current.counts), current.minutes}, isLoaded: current.isLoaded}
 	}
 	statement.FirstCountedDay = m.firstDay
 	m.mutex.Unlock()
@@ -139,14 +150,11 @@ func (m *Meter) buildStatement(from, to usage.Day) (statement usage.Statement, e
 		current, isOpen := open[day]
 		if !isOpen {
 			current.counts = dayCounts{}
-			if _, err := os.Stat(formatDayPath(m.config.Directory, day)); errors.Is(err, fs.ErrNotExist) {
-				statement.UnrecordedDays |= 1 << (day - from)
-			}
 		}
 		if !current.isLoaded {
-			err = current.counts.addFile(formatDayPath(m.config.Directory, day))
+			err = current.addFile(formatDayPath(m.config.Directory, day))
 		}
-		statement.AppendDay(current.counts)
+		statement.AppendDay(current.counts, current.minutes)
 	}
 	return statement, err
 }

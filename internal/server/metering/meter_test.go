@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +16,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -26,6 +26,7 @@ type fixture struct {
 	t      testing.TB
 	ledger *ledgertest.Ledger
 	day    usage.Day
+	minute int
 }
 
 func newFixture(t testing.TB, paths ...string) *fixture {
@@ -34,7 +35,7 @@ func newFixture(t testing.TB, paths ...string) *fixture {
 		files[path] = []byte(path)
 	}
 	f.ledger.Publish(files)
-	f.Meter = New(Config{Directory: t.TempDir(), Ledger: f.ledger.Ledger, Now: func() time.Time { return f.day.Start() }, Logger: slog.New(slog.DiscardHandler)})
+	f.Meter = New(Config{Directory: t.TempDir(), Ledger: f.ledger.Ledger, Now: func() time.Time { return f.day.Start().Add(time.Duration(f.minute) * time.Minute) }, Logger: slog.New(slog.DiscardHandler)})
 	return f
 }
 
@@ -139,6 +140,16 @@ func BenchmarkCountRead(b *testing.B) {
 	}
 }
 
+// requireMinutes compares the counted minutes of day.
+func (f *fixture) requireMinutes(day usage.Day, expected ...int) {
+	f.t.Helper()
+	statement, err := f.buildStatement(day, day)
+	require.NoError(f.t, err)
+	if actual := slices.Collect(statement.CountedMinutes[0].All()); !slices.Equal(actual, expected) {
+		f.t.Fatalf("day=%s: counted minutes = %v, expected %v", day, actual, expected)
+	}
+}
+
 func TestStatementTellsALostDayFromOneWithoutReads(t *testing.T) {
 	f := newFixture(t, "a")
 	for day := today; day < today+3; day++ {
@@ -146,17 +157,31 @@ func TestStatementTellsALostDayFromOneWithoutReads(t *testing.T) {
 		f.requireDownloads(day, nil)
 	}
 	require.NoError(t, os.Remove(formatDayPath(f.config.Directory, today+1)))
-	if actual, err := f.buildStatement(today-1, today+2); err != nil || actual.UnrecordedDays != 0b0101 {
-		t.Errorf("UnrecordedDays = %04b, %v, expected 0101", actual.UnrecordedDays, err)
-	}
+	f.requireMinutes(today - 1)
+	f.requireMinutes(today, 0)
+	f.requireMinutes(today + 1)
+	f.requireMinutes(today+2, 0)
 }
 
-func TestKnownIssueCountsLostWithinADayAreNotReported(t *testing.T) {
+func TestCountsLostWithinADayAreReported(t *testing.T) {
 	f := newFixture(t, "a")
-	f.download("a")
-	f.requireDownloads(today, map[string]int64{usage.NoDataSet: 1})
-	f.config.Directory = t.TempDir() // A new disk.
-	actual, err := New(f.config).buildStatement(today, today)
+	path := formatDayPath(f.config.Directory, today)
+	f.minute = 2
+	f.requireMinutes(today, 2)
+	backup, err := os.ReadFile(path)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, actual.UnrecordedDays != 0, "the day counts as recorded, with rows=%x", actual.Days[0])
+	f.download("a")
+	f.minute = 4
+	f.requireMinutes(today, 2, 3, 4)
+	f.Meter, f.minute = New(f.config), 6
+	f.requireMinutes(today, 2, 3, 4, 6)
+	for name, test := range map[string]struct {
+		lines    []byte
+		expected []int
+	}{"new disk": {nil, []int{6}}, "backup": {backup, []int{2, 6}}, "damaged row": {slices.Concat(backup, []byte("\x00\x00\n")), []int{6}}} {
+		t.Log(name)
+		require.NoError(t, os.WriteFile(path, test.lines, 0o644))
+		f.Meter = New(f.config)
+		f.requireMinutes(today, test.expected...)
+	}
 }
