@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"runtime"
 	"strings"
 	"testing"
@@ -16,6 +17,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func measureHeap() float64 {
@@ -57,13 +60,37 @@ func (f *fixture) publishLargeArchive() {
 // BenchmarkLargeArchive times whole requests to a mirror with a ledger on disk. Reads of descriptions take no time.
 func BenchmarkLargeArchive(b *testing.B) {
 	f := startFixture(b, ledgertest.OpenDirectory(b, membershiptest.New(4, 4), b.TempDir(), ledger.Options{}))
-	f.site.searches.budget.SetLimit(rate.Inf)
 	f.publishLargeArchive()
-	for _, route := range []string{"/datasets/Projects/survey-0000", "/sitemap.xml", "/search?q=absent"} {
-		heapBefore, startedAt := measureHeap(), time.Now()
-		f.checkPage(b, route, http.StatusOK)
-		fmt.Printf("first %s: %v, %.0f MB more heap, %d reads so far\n", route, time.Since(startedAt).Round(time.Millisecond), measureHeap()-heapBefore, f.readCount.Load())
+	timeFirstRequests := func(state string, routes ...string) {
+		for _, route := range routes {
+			heapBefore, readsBefore, startedAt := measureHeap(), f.readCount.Load(), time.Now()
+			f.checkPage(b, route, http.StatusOK)
+			fmt.Printf("first %s %s: %v, %.0f MB more heap, %d reads\n", route, state, time.Since(startedAt).Round(time.Millisecond), measureHeap()-heapBefore, f.readCount.Load()-readsBefore)
+		}
 	}
+	timeFirstRequests("without a stored index", "/datasets/Projects/survey-0000", "/sitemap.xml", "/search?q=absent")
+	f.restartSite(b)
+	saver := search.NewSaver(f.site.index)
+	timeSaves := func(name string, count int) {
+		heapBefore, startedAt := measureHeap(), time.Now()
+		for range count {
+			require.NoError(b, saver.SaveIndex(b.Context(), f.ledger.Current().Header.Epoch))
+		}
+		fmt.Printf("%s: %v, %.0f MB more heap\n", name, time.Since(startedAt).Round(time.Microsecond), measureHeap()-heapBefore)
+	}
+	require.NoError(b, os.MkdirAll(f.site.config.IndexDirectory, 0o755))
+	timeSaves("first save", 1)
+	timeSaves("19 saves of 1,000 documents", 19)
+	timeSaves("save without a change", 1)
+	f.publish(map[string]string{"Projects/survey-0001/new.nc": "new"})
+	timeSaves("save after a publication", 1)
+	for _, route := range []string{"/sitemap.xml", "/search?q=salinity", "/search?q=*.nc%3F"} {
+		for range 3 {
+			f.restartSite(b)
+			timeFirstRequests("after a restart", route)
+		}
+	}
+	f.site.searches.budget.SetLimit(rate.Inf)
 	for _, request := range [][2]string{
 		{"page", "/datasets/Projects/survey-5000"}, {"page-of-a-million-files", "/datasets/Projects/survey-0000"}, {"old-version", "/datasets/Projects/survey-0000?epoch=50"},
 		{"list", "/datasets"}, {"sitemap", "/sitemap.xml"}, {"absent-word", "salinity"}, {"author", "author7777"}, {"common-words", "word0 word1"}, {"digits", "987654"},

@@ -62,8 +62,10 @@ type Config struct {
 	ListWarnings func() []string
 	// UsesTLS is set if the listener of a gateway does.
 	UsesTLS bool
-	// IsStableAddress builds the index before the first search. A mirror does not, since that costs seconds of CPU
-	// and a read of every description at each start. See journal/data-set-pages.md.
+	// IndexDirectory and GetStoredEpoch are set on a mirror, which keeps its index on disk. See journal/data-set-pages.md.
+	IndexDirectory string
+	GetStoredEpoch func() uint64
+	// IsStableAddress builds the index in memory at the start.
 	IsStableAddress bool
 }
 
@@ -77,7 +79,7 @@ type Site struct {
 
 // Register adds the routes of a Site, which needs [Site.Run] and [webpage.RegisterAssets].
 func Register(routes *http.ServeMux, config Config) *Site {
-	s := &Site{config: config, index: search.New(config.History, config.Reader), pages: semaphore.NewWeighted(maxPageCount), searches: searchQueue{
+	s := &Site{config: config, index: search.New(config.History, config.Reader, config.IndexDirectory), pages: semaphore.NewWeighted(maxPageCount), searches: searchQueue{
 		slots: semaphore.NewWeighted(1), budget: rate.NewLimiter(searchMillisPerSecond, searchBurstMillis),
 	}}
 	if config.IsStableAddress {
@@ -103,6 +105,9 @@ func (s *Site) Run(ctx context.Context) error {
 				}
 			}
 		})
+	}
+	if s.config.IndexDirectory != "" {
+		running.Go(func() { search.NewSaver(s.index).Run(ctx, s.config.GetStoredEpoch, s.config.Logger) })
 	}
 	s.index.Run(ctx)
 	return nil

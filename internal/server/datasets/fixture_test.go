@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -45,8 +46,9 @@ authors:
 // fixture is the site of a mirror with a real ledger. It is also its catch-up, freshness and reader.
 type fixture struct {
 	http.Handler
-	site   *Site
-	ledger *ledgertest.Ledger
+	site     *Site
+	stopSite func()
+	ledger   *ledgertest.Ledger
 	// contents is keyed by ID, and failures and blocks by path.
 	contents, failures, blocks sync.Map
 	isUnconfirmed              atomic.Bool
@@ -62,17 +64,30 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func startFixture(t testing.TB, store *ledgertest.Ledger) *fixture {
-	f, routes := &fixture{ledger: store}, http.NewServeMux()
-	webpage.RegisterAssets(routes)
-	f.site = Register(routes, Config{
+	f := &fixture{ledger: store}
+	f.startSite(t, Config{
 		ArchiveName: "Open Climate Data", Catalog: &catalog.Ledger{Ledger: store.Ledger, Catchup: f, Freshness: f}, History: taggedHistory{catalog.LedgerHistory{Ledger: store.Ledger}},
 		Reader: f, Logger: slog.New(slog.DiscardHandler), PublicURL: publicURL,
+		IndexDirectory: filepath.Join(t.TempDir(), "search"), GetStoredEpoch: func() uint64 { return store.Current().Header.Epoch },
 	})
-	f.Handler = http.StripPrefix("/mirror", routes)
-	var running sync.WaitGroup
-	running.Go(func() { _ = f.site.Run(t.Context()) })
-	t.Cleanup(running.Wait)
 	return f
+}
+
+func (f *fixture) startSite(t testing.TB, config Config) {
+	routes := http.NewServeMux()
+	webpage.RegisterAssets(routes)
+	site := Register(routes, config)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _ = site.Run(ctx) })
+	f.site, f.Handler, f.stopSite = site, http.StripPrefix("/mirror", routes), func() { cancel(); running.Wait() }
+	t.Cleanup(f.stopSite)
+}
+
+// restartSite keeps only the files of the site.
+func (f *fixture) restartSite(t testing.TB) {
+	f.stopSite()
+	f.startSite(t, f.site.config)
 }
 
 // taggedHistory gives polar/ice a tag of epoch 1.

@@ -19,7 +19,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 const noMatchText = "No data set or path matches"
@@ -158,14 +157,4 @@ func TestSearchPageListsLivePathsAsText(t *testing.T) {
 	f.checkPage(t, "/search?q=other", http.StatusOK, noMatchText)
 	f.publish(map[string]string{"other.txt": "again"})
 	f.checkPage(t, "/search?q=other", http.StatusOK, ">other.txt<")
-}
-
-func TestKnownIssueFirstSearchBuildsAMirrorsIndex(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		time.Sleep(time.Hour)
-		previousCount := f.readCount.Load()
-		f.checkPage(t, "/search?q=arctic", http.StatusOK, "Data sets: 1")
-		knownissue.ExpectFailure(t, f.readCount.Load() == previousCount, "the search waited for readCount=%d", f.readCount.Load()-previousCount)
-	})
 }

@@ -325,6 +325,7 @@ func buildAPI(n *node, s *Services) (*api.Handler, error) {
 	}
 	s.pages = datasets.Register(s.routes, datasets.Config{
 		ArchiveName: n.archive.Genesis.Name, Catalog: s.catalog, History: catalog.LedgerHistory{Ledger: s.Ledger}, Reader: s.gateway.Reader, Logger: n.logger,
+		IndexDirectory: filepath.Join(n.config.DataDirectory, "search"), GetStoredEpoch: func() uint64 { return s.Ledger.Current().Header.Epoch },
 		PublicURL: n.config.Public.URL, FindDownloadURL: func() string {
 			snapshot, ownState := s.Auditor.Snapshot(), audit.Removed
 			if own := snapshot.Find(n.key.Public()); own != nil {

@@ -66,6 +66,8 @@ func shortenText(text string) string {
 }
 
 func (d *document) load(ctx context.Context, reader Reader) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	data, err := ReadDocument(ctx, reader, d.file)
 	if err != nil {
 		d.hasFailed.Store(true)

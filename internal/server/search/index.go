@@ -1,12 +1,13 @@
 // Package search indexes the live paths of an archive, and the descriptions and READMEs of its data sets.
 //
-// Invariants: an index does nothing before its first use. A [Snapshot] has exactly the files that were live in its
+// Invariants: an index holds no memory before its first use. A [Snapshot] has exactly the files that were live in its
 // epoch, and counts the data sets whose text it lacks. See journal/data-set-pages.md.
 package search
 
 import (
 	"context"
 	"io"
+	"iter"
 	"maps"
 	"path"
 	"slices"
@@ -95,14 +96,15 @@ func (j *job) serveRequests(ctx context.Context, work func(context.Context) erro
 // Index is safe for concurrent use.
 type Index struct {
 	history        lookup.History
+	directory      string
 	current        atomic.Pointer[Snapshot]
 	requestedEpoch atomic.Uint64
 	updates, reads *job
 }
 
-// New returns an empty index, which needs [Index.Run].
-func New(history lookup.History, reader Reader) *Index {
-	index := &Index{history: history, updates: newJob(), reads: newJob()}
+// New returns an empty index, which needs [Index.Run]. directory, if set, has the files of a [Saver].
+func New(history lookup.History, reader Reader, directory string) *Index {
+	index := &Index{history: history, directory: directory, updates: newJob(), reads: newJob()}
 	index.current.Store(&Snapshot{reader: reader})
 	return index
 }
@@ -146,31 +148,47 @@ func (i *Index) applyChanges(ctx context.Context) error {
 	if previous.Epoch >= epoch {
 		return nil
 	}
-	if membership.GetGeneration(previous.Epoch) != membership.GetGeneration(epoch) { // The recovery may have skipped its epoch.
-		previous = &Snapshot{reader: previous.reader}
+	if previous.Epoch == 0 || membership.GetGeneration(previous.Epoch) != membership.GetGeneration(epoch) { // The recovery may have skipped its epoch.
+		previous = loadSnapshot(i.directory, previous.reader, epoch)
 	}
-	next, merger, hasNewDocuments := *previous, blockMerger{remaining: previous.blocks}, false
-	err := i.history.ScanChanges(ctx, previous.Epoch, epoch, func(change lookup.Change) {
-		merger.applyChange(change)
-		if !isDescription(change.Path) && !slices.Contains(ReadmeNames, path.Base(change.Path)) {
-			return
+	next := *previous
+	if previous.Epoch < epoch {
+		next.Epoch, next.blocks = epoch, nil
+		changed, err := mergeChanges(ctx, i.history, previous.Epoch, epoch, slices.Values(previous.blocks), func(b *block) { next.blocks = append(next.blocks, b) })
+		if err != nil {
+			return err
 		}
-		if !hasNewDocuments {
-			next.documents, hasNewDocuments = map[string]*document{}, true
-			maps.Copy(next.documents, previous.documents)
+		if len(changed) > 0 {
+			next.documents = applyDocumentChanges(previous.documents, changed)
+			next.dataSets = listDataSets(next.documents)
 		}
-		if delete(next.documents, change.Path); change.File != nil {
-			next.documents[change.Path] = &document{file: *change.File}
-		}
-	})
-	if err != nil {
-		return err
-	}
-	if next.Epoch, next.blocks = epoch, merger.finish(); hasNewDocuments {
-		next.dataSets = listDataSets(next.documents)
 	}
 	i.current.Store(&next)
 	return nil
+}
+
+// mergeChanges passes the blocks of toEpoch to emit, given those of fromEpoch. It returns the changes of descriptions and READMEs.
+func mergeChanges(ctx context.Context, history lookup.History, fromEpoch, toEpoch uint64, blocks iter.Seq[*block], emit func(*block)) (changed []lookup.Change, err error) {
+	merger := newBlockMerger(blocks, emit)
+	defer merger.finish()
+	err = history.ScanChanges(ctx, fromEpoch, toEpoch, func(change lookup.Change) {
+		if merger.applyChange(change); isDescription(change.Path) || slices.Contains(ReadmeNames, path.Base(change.Path)) {
+			changed = append(changed, change)
+		}
+	})
+	return changed, err
+}
+
+// applyDocumentChanges returns a copy of documents with the changes.
+func applyDocumentChanges(documents map[string]*document, changed []lookup.Change) map[string]*document {
+	next := map[string]*document{}
+	maps.Copy(next, documents)
+	for _, change := range changed {
+		if delete(next, change.Path); change.File != nil {
+			next[change.Path] = &document{file: *change.File}
+		}
+	}
+	return next
 }
 
 func (s *Snapshot) listUnread() (unread []*document) {
@@ -193,11 +211,7 @@ func (i *Index) readDocuments(ctx context.Context) error {
 		if ctx.Err() != nil {
 			break
 		}
-		reads.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, readTimeout)
-			defer cancel()
-			return d.load(ctx, snapshot.reader)
-		})
+		reads.Go(func() error { return d.load(ctx, snapshot.reader) })
 	}
 	return reads.Wait()
 }

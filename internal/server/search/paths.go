@@ -3,6 +3,7 @@ package search
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"strings"
 
@@ -92,20 +93,39 @@ func (b *block) listFiles() (files []PathMatch) {
 
 // blockMerger builds the blocks of a later epoch from changes in byte order. It keeps each block that has none.
 type blockMerger struct {
-	remaining, merged []*block
+	// remaining has the next two earlier blocks, or nil after the last. pull returns the others.
+	remaining [2]*block
+	pull      func() (*block, bool)
+	emit      func(*block)
 	// unmerged has the rest of the block that is being changed, and pending the files of the next new one.
 	unmerged, pending []PathMatch
 	pendingBytes      int
 }
 
+// newBlockMerger returns a merger that passes the later blocks to emit. The caller must call finish.
+func newBlockMerger(earlier iter.Seq[*block], emit func(*block)) *blockMerger {
+	m := &blockMerger{emit: emit}
+	m.pull, _ = iter.Pull(earlier) // finish reaches its end.
+	takeBlock(m)
+	takeBlock(m)
+	return m
+}
+
+func takeBlock(m *blockMerger) *block {
+	taken := m.remaining[0]
+	m.remaining[0] = m.remaining[1]
+	m.remaining[1], _ = m.pull()
+	return taken
+}
+
 func (m *blockMerger) applyChange(change lookup.Change) {
-	if len(m.remaining) > 0 && (m.remaining[0].firstPath <= change.Path) {
+	if m.remaining[0] != nil && m.remaining[0].firstPath <= change.Path {
 		m.copyFiles(len(m.unmerged))
-		for len(m.remaining) > 1 && m.remaining[1].firstPath <= change.Path {
+		for m.remaining[1] != nil && m.remaining[1].firstPath <= change.Path {
 			m.endBlock()
-			m.merged, m.remaining = append(m.merged, m.remaining[0]), m.remaining[1:]
+			m.emit(takeBlock(m))
 		}
-		m.unmerged, m.remaining = m.remaining[0].listFiles(), m.remaining[1:]
+		m.unmerged = takeBlock(m).listFiles()
 	}
 	count, isFound := slices.BinarySearchFunc(m.unmerged, change.Path, func(file PathMatch, path string) int { return strings.Compare(file.Path, path) })
 	if m.copyFiles(count); isFound {
@@ -132,17 +152,21 @@ func (m *blockMerger) addFile(file PathMatch) {
 	for ; m.pendingBytes > blockBytes; count++ {
 		m.pendingBytes -= len(m.pending[count].Path)
 	}
-	m.merged, m.pending = append(m.merged, newBlock(m.pending[:count])), slices.Delete(m.pending, 0, count)
+	m.emit(newBlock(m.pending[:count]))
+	m.pending = slices.Delete(m.pending, 0, count)
 }
 
 func (m *blockMerger) endBlock() {
 	if len(m.pending) > 0 {
-		m.merged, m.pending, m.pendingBytes = append(m.merged, newBlock(m.pending)), nil, 0
+		m.emit(newBlock(m.pending))
+		m.pending, m.pendingBytes = nil, 0
 	}
 }
 
-func (m *blockMerger) finish() []*block {
+func (m *blockMerger) finish() {
 	m.copyFiles(len(m.unmerged))
 	m.endBlock()
-	return append(m.merged, m.remaining...)
+	for m.remaining[0] != nil {
+		m.emit(takeBlock(m))
+	}
 }

@@ -16,7 +16,8 @@ import (
 
 // changePaths returns s after changes, which maps a path to its size, or to -1 for a deletion.
 func changePaths(s *Snapshot, changes map[string]int64) *Snapshot {
-	merger := blockMerger{remaining: s.blocks}
+	next := new(Snapshot)
+	merger := newBlockMerger(slices.Values(s.blocks), func(b *block) { next.blocks = append(next.blocks, b) })
 	for _, path := range slices.Sorted(maps.Keys(changes)) {
 		change := lookup.Change{Path: path}
 		if changes[path] >= 0 {
@@ -24,7 +25,8 @@ func changePaths(s *Snapshot, changes map[string]int64) *Snapshot {
 		}
 		merger.applyChange(change)
 	}
-	return &Snapshot{blocks: merger.finish()}
+	merger.finish()
+	return next
 }
 
 // findAllPaths follows every page.
