@@ -115,7 +115,7 @@ type PublishOptions struct {
 	// a file of which fewer than two operators verify a copy, or a sample of one above 4 MiB, is uploaded again.
 	Restore bool
 	// RevertsVersions means that the files are earlier versions of their paths. The call then plans again, and so iterates
-	// the files again, if any version of those paths is retired before its epoch.
+	// the files again, if any version of those paths is retired before its epoch. A file at the path of Directory is then extra too.
 	RevertsVersions bool
 	// Incremental makes each batch of new paths readable by itself, as for the first import of a whole archive.
 	// Replacements and deletions follow in one epoch.

@@ -84,8 +84,11 @@ func runRevert(command *cobra.Command, global *globalOptions, flags revertFlags,
 		}
 	}
 	options := client.PublishOptions{Replace: true, RevertsVersions: true, DryRun: flags.dryRun, MaxListedCount: maxPrintedFileCount}
+	if info.IsDir() || checkDirectory(ctx, archive, path, 0) == nil {
+		options.Directory, options.Delete = path+"/", true
+	}
 	if info.IsDir() {
-		options.Directory, options.Delete, path = path+"/", true, formatDirectoryPrefix(path+"/")
+		path = formatDirectoryPrefix(path + "/")
 		if len(isRetired) > 0 {
 			options.IsExcluded = func(path string) bool { return isRetired[path] }
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // acceptChanges makes the servers sign a receipt for every upload and judge each change. They run beforeJudging and afterCertifying once.
@@ -85,14 +84,22 @@ func TestNearerTagCannotChangeTheVersionOfAPath(t *testing.T) {
 	f.checkOutput("first", "get", "survey/2026/a", "--tag", "v1", "-o", "-")
 }
 
-func TestKnownIssueRevertRefusesAPathThatHasChangedItsKind(t *testing.T) {
-	f := newOwnerFixture(t)
-	epoch := f.Publish(map[string][]byte{"survey/results": {1}})
+func TestRevertRestoresAPathThatHasChangedItsKind(t *testing.T) {
+	f := newReaderFixture(t, 4)
+	f.checkNoError(trustfile.SaveKey("publisher.key", f.Source.Archive.PublisherKey))
+	f.acceptChanges(func() {}, func() {})
+	fileEpoch := f.Publish(map[string][]byte{"survey/results": {1}})
 	f.Source.Apply(changesettest.Delete(f.Source.Tree(), "survey/results"))
-	f.Publish(map[string][]byte{"survey/results/part": {2}})
-	flags := []string{"--epoch", fmt.Sprint(epoch), "--key", "publisher.key", "--dry-run"}
-	f.checkContains(f.run(exitSuccess, append([]string{"revert", "survey"}, flags...)...), "1 added", "1 deleted")
-	var output bytes.Buffer
-	exitCode := runCommandLine(t.Context(), append([]string{"revert", "survey/results"}, flags...), &output, &output)
-	knownissue.ExpectFailure(t, exitCode == exitSuccess, "exitCode=%d output=%q", exitCode, &output)
+	directoryEpoch := f.Publish(map[string][]byte{"survey/results/a": {2}, "survey/results/sub/b": {3}, "survey/results.txt": {4}})
+	for _, test := range []struct {
+		epoch    uint64
+		expected string
+	}{{fileEpoch, "survey/results\nsurvey/results.txt\n"}, {directoryEpoch, "survey/results.txt\nsurvey/results/a\nsurvey/results/sub/b\n"}} {
+		previousEpoch := f.Source.Current().Header.Epoch
+		f.run(exitSuccess, "revert", "survey/results", "--epoch", fmt.Sprint(test.epoch), "--key", "publisher.key", "--no-wait")
+		if actual := f.Source.Current().Header.Epoch; actual != previousEpoch+1 {
+			t.Errorf("epoch=%d after the revert, expected %d", actual, previousEpoch+1)
+		}
+		f.checkOutput(test.expected, "ls", "-r", "survey", "--epoch", fmt.Sprint(previousEpoch+1))
+	}
 }

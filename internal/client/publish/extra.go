@@ -34,7 +34,7 @@ func isInDirectory(o model.PublishOptions, path string) bool {
 
 // mayBeExtra reports whether path is extra if the source lacks it.
 func mayBeExtra(o model.PublishOptions, path string) bool {
-	return isInDirectory(o, path) && !isExcluded(o, path)
+	return (isInDirectory(o, path) || o.RevertsVersions && path == getDirectory(o)) && !isExcluded(o, path)
 }
 
 // mergeExtraFiles calls visit with each source file and each extra path of the plan's epoch, in byte order.
@@ -43,7 +43,18 @@ func mergeExtraFiles(ctx context.Context, p *publication, visit func(*plannedFil
 		if p.options.Directory == "" || p.planEpoch == 0 {
 			return nil
 		}
-		return p.scanPlannedFiles(ctx, manifest.FormatPrefix(getDirectory(p.options)), yield)
+		directory := getDirectory(p.options)
+		if directory != "" && mayBeExtra(p.options, directory) {
+			proof, err := p.lookupPlannedPaths(ctx, []string{directory})
+			if err != nil {
+				return err
+			}
+			if entry := proof.Entries[0]; entry.AddedEpoch != 0 && entry.IsLiveAt(p.planEpoch) {
+				yield(entry) // No path is under a file.
+				return nil
+			}
+		}
+		return p.scanPlannedFiles(ctx, manifest.FormatPrefix(directory), yield)
 	}))
 	defer stop()
 	var sourcePaths manifest.FileStack
