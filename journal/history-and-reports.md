@@ -34,7 +34,29 @@ The right to be counted is taken when a request is written. An attempt that lose
 
 I expected hedged and relayed lookups to lose a visible part of the count. On 20 emulated wide-area servers the report had 3,007 of 3,006 reads, 10,023 of 10,025 with 10% of the servers
 offline and 5% cheating, and 30,192 of 30,192. On loopback it had 450,000 of 450,000. The one too many is probably an audit in progress: idle meshes show 0 to 2 for a round trip.
-My first test expected an exact count when mirrors refuse. It found 19 of 20 in 11 of 20 runs: a hedge had left before the refusal arrived. That is now a known issue.
+My first test expected an exact count when mirrors refuse. It found 19 of 20 in 11 of 20 runs: a hedge had left before the refusal arrived. That is a limit, as the next section shows.
+
+## Counts that are lost
+
+**A hedge of a lost request.** A silent mirror that has counted and one that has not look the same to the client: two tests differ in nothing else, and expect opposite marks.
+So no rule for the mark is exact. These options were weighed on paper.
+
+| Option | Result |
+|---|---|
+| The winner counts too, or is told afterwards | Most hedged requests are late, not lost, and were counted. The error would be the hedge rate instead of 0.02% |
+| An ID for each read, joined in the report | Exact, but the first request does not know that it will be hedged, so every read needs a record |
+| Count the hedges apart, as an upper bound | The bound is the hedge rate again. It needs a third mark, which audits must imitate and retract |
+| Keep the rule, and state the omission in every form of the report | Chosen |
+
+**Part of a day.** A day without a file was the only sign of a loss, so a new disk at noon went unnoticed.
+
+| Option | Result |
+|---|---|
+| The seconds of counting, for each day | Hours of running unverified would hide as many lost ones |
+| An ID of the disk | Misses a restored backup, and counts that a full disk never took |
+| A line for each minute, in the file of the counts | Chosen: one append a minute, 17 kB a day. Whatever loses counts loses their minutes |
+
+A gap counts as a loss only if the logs saw the server verified for over 10 minutes of it, since a stopped server stays verified for a while.
 
 ## Cost
 

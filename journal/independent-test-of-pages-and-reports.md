@@ -42,7 +42,7 @@ Not tried: midnight and clock steps on real processes, colluding logs, a site ca
 
 ## Open
 
-- A mirror's first search or sitemap took 8.5 s, and counts lost within one day go unnoticed. Both are [known issues](../docs/known-issues.md).
+- A mirror's first search or sitemap took 8.5 s, and counts lost within one day went unnoticed. Both were fixed later: [the index](data-set-pages.md#the-stored-index), [the counts](history-and-reports.md#counts-that-are-lost).
 - A ZIP above a million files is refused only after they are listed, and no CPU budget covers that listing. That limit and the 32 pages in progress have no test.
 - A removed server, and so a rotated key, marks every later report with `>=`. The bound is true, but needless.
 - One lost README makes every empty search of a newly started server answer 503, until it is retired.

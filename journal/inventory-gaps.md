@@ -26,7 +26,7 @@ Past 256 runs, adjacent incomplete shards shared one range, until [the pages](in
 
 **Kept on purpose.** Up to 16 files that are newer than every stored one are still listed by ID. The status counts by shard, so a holder with a gap counts
 for none of that shard's files there, unless the shard would be at risk: such shards are counted by file, since `status` otherwise
-reported 12,000 files without a holder where 6,000 were lost. A shard is still claimed only when it is complete or the repairer says so: claiming every started copy would
+reported 12,000 files without a holder where 6,000 were lost. That later [grew to every shard below the target](bugs/status-overstates-below-target.md). A shard is still claimed only when it is complete or the repairer says so: claiming every started copy would
 change the claim with each batch, and the repairer takes a claim for a finished copy.
 
 **Audits.** `SampleObject` picks a shard by its totals. A cheat could claim all 16,384 shards with one stored file each and a gap for the rest, which would cut
