@@ -41,7 +41,9 @@ func FetchUsage(ctx context.Context, c *session.Client, from, to time.Time, omit
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	fetches.Go(func() { view = collectView(ctx, c, snapshot, firstDay.Start()) })
-	dataSets, auditedBytes, err := scanManifest(ctx, c, snapshot)
+	dataSets, auditedBytes, err := scanManifest(ctx, snapshot, func(visit func(manifest.Entry) bool) error {
+		return listing.ScanManifest(ctx, c, protocol.Query{Scan: &protocol.Scan{ChangedOnly: true}}, visit)
+	})
 	if err != nil {
 		return report.Usage{}, err
 	}
@@ -65,17 +67,19 @@ func FetchUsage(ctx context.Context, c *session.Client, from, to time.Time, omit
 
 // scanManifest returns every directory that has ever been a data set, and the audited bytes of each operator by its index.
 // Equal contents count once.
-func scanManifest(ctx context.Context, c *session.Client, snapshot *audit.Snapshot) (dataSets []string, auditedBytes []int64, err error) {
+func scanManifest(ctx context.Context, snapshot *audit.Snapshot, scanEntries func(visit func(manifest.Entry) bool) error) (dataSets []string, auditedBytes []int64, err error) {
 	auditedBytes = make([]int64, len(snapshot.Members.Operators))
+	resolver := audit.NewResolver(ctx, snapshot, audit.ScanWaitLimit)
 	isSeen, countedAt := map[uint64]struct{}{}, make([]int, len(auditedBytes))
-	err = listing.ScanManifest(ctx, c, protocol.Query{Scan: &protocol.Scan{ChangedOnly: true}}, func(entry manifest.Entry) bool {
+	err = scanEntries(func(entry manifest.Entry) bool {
 		if slices.Contains(description.Names, path.Base(entry.Path)) {
 			dataSets = append(dataSets, path.Dir(entry.Path))
 		}
 		fingerprint := binary.BigEndian.Uint64(entry.Object.ID[:])
 		if _, isDuplicate := isSeen[fingerprint]; !isDuplicate && !entry.IsRetired() {
 			isSeen[fingerprint] = struct{}{}
-			for _, holder := range snapshot.Holders(entry.Object.ID, entry.StoredEpoch()) {
+			holders, _ := resolver.FindHolders(entry.Object.ID, entry.StoredEpoch())
+			for _, holder := range holders {
 				if operator := holder.OperatorIndex; countedAt[operator] != len(isSeen) {
 					countedAt[operator], auditedBytes[operator] = len(isSeen), auditedBytes[operator]+entry.Object.Size
 				}
