@@ -41,7 +41,7 @@ These are the fixers' results, and were not run again.
 | Some files answered 503 just after a restored voter had followed their lost history | Not reproduced: in 4 runs with a sole voter and a mirror, every read of 20 lost files succeeded for 60 s. A file that only restored servers held has no bytes, and would answer 503 |
 | Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |
 | Reads time out in the [soak](soak-after-fixes.md) | `make soak` shows it, and takes an hour and the whole machine |
-| A batch above 2 MiB that fills every server [keeps 5 or 6 audited holders](independent-test-of-publishing.md#open) | It showed in 2 of 3 runs of 3 minutes |
+| A batch above 2 MiB that fills every server [keeps 5 or 6 audited holders](independent-test-of-publishing.md#open) | It showed in 2 of 3 runs of 3 minutes, and was [fixed later](bugs/relayed-upload-onto-full-servers.md) |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
 | Readers ask an unverified server when no verified holder is left | Intended: the bytes are verified. The promise that such a server gets no reads omits this |
 | Holders that refuse readers, cheats that stop after a partition, outsourcing, Byzantine auditor majorities, range reads by SHA-256, plain clients, old archive files, publishers' authority, bandwidth | Assumptions and limits of the [threat model](../docs/design/threat-model.md) |

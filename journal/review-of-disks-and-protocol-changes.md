@@ -29,7 +29,7 @@ Each grew from 1,500 to 3,100 files, with a `publish` beside most faults and a r
 | Three servers | A kill, an unmount and a drain, each 40 MB into an upload of 300 MB |
 
 A wrong guess: 1,663 files seemed lost after the old image. That image was on a large volume, so the mover had put them there before the script unmounted it.
-The swap was refused only because the test's data directories differ: `TestKnownIssueDiskOfAServerWithTheSameDataDirectoryIsAccepted`.
+The swap was refused only because the test's data directories differ. The marker has since gained the server's key (`TestDiskOfAServerWithTheSameDataDirectoryIsRefused`).
 
 With an admin threshold of 2, a recovery started in both orders of signatures, with offline admin and operator keys. The merge after it read from a further disk,
 refused two undecided paths, and then followed `--overwrite / --keep`.

@@ -29,7 +29,7 @@ func runConformanceTest(t *testing.T, test func(t *testing.T, disk fixture)) {
 	})
 	t.Run("removable", func(t *testing.T) {
 		path := t.TempDir()
-		disk := backend.NewRemovable(backend.OS, path, []byte("marker"), time.Minute)
+		disk := backend.NewRemovable(backend.OS, path, backend.Marker{Content: []byte("marker")}, time.Minute)
 		require.ErrorIs(t, disk.Mark(nil, false), nil)
 		test(t, fixture{Backend: disk, unmount: func() error { return errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o755)) }}) // The mount point stays.
 	})

@@ -21,20 +21,31 @@ import (
 const MarkerName = "disk.json"
 
 // ErrForeign is wrapped by the error for a directory with another marker.
-var ErrForeign = errors.New("the disk belongs to another archive or data directory, or its " + MarkerName + " is damaged")
+var ErrForeign = errors.New("the disk belongs to another archive or server, or its " + MarkerName + " is damaged")
+
+// markerSlackBytes bounds how much longer than [Marker.Content] an accepted marker is.
+const markerSlackBytes = 256
+
+// Marker identifies the disks of one server.
+type Marker struct {
+	// Content is that of [MarkerName] on a disk that the server marks.
+	Content []byte
+	// IsOwn, if set, reports whether a probe accepts other content. It is safe for concurrent use.
+	IsOwn func(content []byte) bool
+}
 
 // Removable is the [Backend] of a disk that may fail, hang or be unmounted while the others are in use.
 // It then ends: every running and later operation fails with [ErrUnmounted]. A disk that returns gets a new Removable.
 type Removable struct {
 	*Directory
 	guard  *guard
-	marker []byte
+	marker Marker
 	// markerInfo is that of the first probe.
 	markerInfo atomic.Pointer[fs.FileInfo]
 }
 
 // NewRemovable does no I/O. The caller first calls [Removable.Mark] or [Removable.Probe]. timeout bounds each operation but a sync.
-func NewRemovable(fileSystem FileSystem, path string, marker []byte, timeout time.Duration) *Removable {
+func NewRemovable(fileSystem FileSystem, path string, marker Marker, timeout time.Duration) *Removable {
 	guarded := &guard{FileSystem: fileSystem, timeout: timeout}
 	guarded.ended, guarded.cancel = context.WithCancelCause(context.Background())
 	directory := NewDirectory(guarded, path)
@@ -53,7 +64,7 @@ func (r *Removable) Mark(isOwnEntry func(name string) bool, isForced bool) error
 		return err
 	}
 	if slices.Contains(names, MarkerName) {
-		if _, err := r.readMarker(); !isForced || !errors.Is(err, ErrForeign) {
+		if _, err := r.readMarker(nil); !isForced || !errors.Is(err, ErrForeign) {
 			return err
 		}
 	} else if index := slices.IndexFunc(names, func(name string) bool { return !isOwnEntry(name) }); index >= 0 {
@@ -71,12 +82,12 @@ func (r *Removable) writeSynced(path string) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(r.marker)
+	_, err = file.Write(r.marker.Content)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// readMarker reads from the device, since the page cache outlasts its failure.
-func (r *Removable) readMarker() (fs.FileInfo, error) {
+// readMarker reads from the device, since the page cache outlasts its failure. isOwn may be nil.
+func (r *Removable) readMarker(isOwn func(content []byte) bool) (fs.FileInfo, error) {
 	file, err := r.Open(MarkerName)
 	if err != nil {
 		return nil, err
@@ -85,11 +96,11 @@ func (r *Removable) readMarker() (fs.FileInfo, error) {
 	if descriptor := GetOSFile(file); descriptor != nil {
 		_ = r.guard.run(r.guard.timeout, func() error { return durable.DropPageCache(descriptor.Fd()) }) // It is only advice.
 	}
-	actual := make([]byte, len(r.marker)+1)
+	actual := make([]byte, len(r.marker.Content)+markerSlackBytes)
 	byteCount, err := file.ReadAt(actual, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
-	} else if !bytes.Equal(actual[:byteCount], r.marker) {
+	} else if !bytes.Equal(actual[:byteCount], r.marker.Content) && (isOwn == nil || !isOwn(actual[:byteCount])) {
 		return nil, ErrForeign
 	}
 	return file.Stat()
@@ -98,7 +109,7 @@ func (r *Removable) readMarker() (fs.FileInfo, error) {
 // Probe ends the backend unless its marker is readable, and the same file as at the first call. An error that is due
 // to a lack of descriptors or memory does not end it.
 func (r *Removable) Probe() error {
-	info, err := r.readMarker()
+	info, err := r.readMarker(r.marker.IsOwn)
 	if err == nil && !r.markerInfo.CompareAndSwap(nil, &info) && !os.SameFile(info, *r.markerInfo.Load()) {
 		err = errors.New("another disk was mounted at its path")
 	}

@@ -2,6 +2,7 @@ package holdings
 
 import (
 	"context"
+	"encoding/json"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
@@ -31,9 +35,25 @@ type diskWatcher struct {
 	moveTrigger trigger
 }
 
+// diskMarker is the content of [backend.MarkerName].
+type diskMarker struct {
+	ArchiveID     signing.Hash      `json:"archive_id"`
+	DataDirectory string            `json:"data_directory"`
+	Server        signing.PublicKey `json:"server"`
+}
+
 func newDiskOptions(config Config) objectstore.DiskOptions {
-	// The marker does not name the server's key, which may be rotated.
-	marker := textfile.EncodeJSON(map[string]any{"archive_id": config.ArchiveID, "data_directory": filepath.Clean(config.DataDirectory)})
+	own := diskMarker{config.ArchiveID, filepath.Clean(config.DataDirectory), config.Server}
+	// Another key may be this server's before a rotation, unless both are active.
+	marker := backend.Marker{Content: textfile.EncodeJSON(own), IsOwn: func(content []byte) bool {
+		members := config.Ledger.Current().Members
+		isActive := func(key signing.PublicKey) bool {
+			index, isMember := members.FindServer(key)
+			return isMember && members.Servers[index].State == membership.ServerActive
+		}
+		var found diskMarker
+		return json.Unmarshal(content, &found) == nil && found.ArchiveID == own.ArchiveID && found.DataDirectory == own.DataDirectory && (!isActive(found.Server) || !isActive(own.Server))
+	}}
 	return objectstore.DiskOptions{Layout: config.Disks, Marker: marker, Timeout: max(minDiskTimeout, config.Policy.AttestationInterval), Logger: config.Logger}
 }
 

@@ -368,11 +368,11 @@ func TestKnownIssueOfflineDiskKeepsUncertifiedUploads(t *testing.T) {
 }
 
 // The servers stand for two machines with the package's default data directory.
-func TestKnownIssueDiskOfAServerWithTheSameDataDirectoryIsAccepted(t *testing.T) {
+func TestDiskOfAServerWithTheSameDataDirectoryIsRefused(t *testing.T) {
 	h := newDiskHarness(t)
 	h.stop()
 	require.ErrorIs(t, errors.Join(os.RemoveAll(h.config.DataDirectory), os.Mkdir(h.config.DataDirectory, 0o700)), nil)
 	h.config.Server = h.archive.AdminKey.Public()
-	err := h.start().Disks().Prepare(h.directories[0], false)
-	knownissue.ExpectFailure(t, errors.Is(err, backend.ErrForeign), "Prepare = %v for another server's disk", err)
+	require.ErrorIs(t, h.start().Disks().Prepare(h.directories[0], false), backend.ErrForeign)
+	require.ErrorIs(t, h.Disks().Prepare(h.directories[0], true), nil)
 }

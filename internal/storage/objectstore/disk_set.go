@@ -34,8 +34,7 @@ type DiskLayout struct {
 // DiskOptions configures the further disks. The zero value has none.
 type DiskOptions struct {
 	Layout DiskLayout
-	// Marker is the content of [backend.MarkerName] on each disk of this server.
-	Marker []byte
+	Marker backend.Marker
 	// Timeout is the duration of one operation after which a disk counts as failed. 0 is 30 s.
 	Timeout time.Duration
 	// Logger may be nil.
