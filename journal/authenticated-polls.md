@@ -21,4 +21,7 @@ live location beat a confirmed retirement. Such a location is now looked up agai
 for a new client of a grown archive is one more round trip. Until servers are upgraded, each poll goes to up to 32 seeds, [waits 0.25 s or more](bugs/released-servers-slow-every-miss.md) for a silent
 one, and gets no routing hints. [confirmation.md](confirmation.md) has measured times.
 
-**Left.** If no honest server answers within 3 s of a liar, the liar decides. One server still answers the lookup of a live file.
+**Left.** If no honest server answers within 3 s of a liar, the liar decided. One server still answers the lookup of a live file.
+
+**Later.** Only the absence of a hash is still polled. One signature sufficed so that a miss would succeed with one reachable server. But a miss needs a freshness certificate by now,
+so a quorum is online. It now needs f + 1 signers, at most three, and is otherwise unconfirmed (`TestOneOperatorCannotConfirmTheAbsenceOfAHash`). All f + 1 would be 50 requests for a miss among 150 voters.

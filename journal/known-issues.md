@@ -35,7 +35,7 @@ These are the fixers' results, and were not run again.
 | Bug or limit | Why it has none |
 |---|---|
 | A server of an old release answers from its old epoch after `admin upgrade --force` | Seen with released programs, which the default tests lack |
-| A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. Since [freshness certificates](freshness-certificates.md), it applies only to the absence of a hash |
+| A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. Since [freshness certificates](freshness-certificates.md), it applies only to the absence of a hash, which now [needs further signers](authenticated-polls.md) |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
 | A rejected precondition makes the next command issue a cancellation | A tester's lead, not followed. [Fences](fences.md) have since replaced cancellations |
 | Some files answered 503 just after a restored voter had followed their lost history | Not reproduced: in 4 runs with a sole voter and a mirror, every read of 20 lost files succeeded for 60 s. A file that only restored servers held has no bytes, and would answer 503 |

@@ -26,8 +26,20 @@ type pollAnswer struct {
 }
 
 // pollOperators looks up the digest of target until an answer shows a readable file, polledOperatorCount operators have
-// signed one that does not, or no further server answers in time. Such an answer is fresh only if an operator has signed one.
+// signed one that does not, or no further server answers in time. Such an answer is fresh only if more operators have
+// signed one than may be faulty among the voters, or polledOperatorCount. A fresh epoch shows that so many are online.
 func pollOperators(ctx context.Context, c *session.Client, target target) (*session.View, error) {
+	hadHolderMap := c.Holders.Load() != nil
+	best, err := pollKnownServers(ctx, c, target)
+	if err == nil && !isReadable(target, best) && !best.IsFresh && !hadHolderMap {
+		c.RefreshHolderMap(ctx) // The archive file may name too few servers.
+		return pollKnownServers(ctx, c, target)
+	}
+	return best, err
+}
+
+func pollKnownServers(ctx context.Context, c *session.Client, target target) (*session.View, error) {
+	requiredCount := min(polledOperatorCount, (len(c.Checkpoint().Voters)-1)/3+1)
 	query := newLookupQuery(target, 0)
 	query.Newest = true
 	pending := c.Freshness.PrepareQuery(query)
@@ -48,7 +60,7 @@ func pollOperators(ctx context.Context, c *session.Client, target target) (*sess
 		answers = append(answers, next.View)
 		if next.operator >= 0 {
 			operators[next.operator] = true
-			isSigned.Store(true)
+			isSigned.Store(len(operators) >= requiredCount)
 		}
 		if isReadable(target, next.View) {
 			return 0
