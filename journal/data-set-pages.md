@@ -15,7 +15,7 @@ A mirror holds about 1% of the files, so it must fetch nearly every description 
 | Fields in the manifest | A format change, and text that a retirement cannot remove | No |
 | Mirrors exchange their indexes | A cheat could invent titles | No |
 | The stable address redirects pages | Its readers would make every mirror build an index | No |
-| Build on first use, and at the stable address's start | A mirror that nobody searches pays nothing | Chosen |
+| Build on first use, and at the stable address's start | A mirror that nobody searches pays nothing | Chosen, and later [stored](#the-stored-index) |
 
 A data set's page needs no index: two reads, and a size from the subtree totals. The sitemap needs paths but no description, so a crawler causes no reads for it.
 Each request first applies the changes up to the confirmed epoch, so there is no timer, and a retirement is never late.
@@ -23,6 +23,31 @@ Unread descriptions are counted. A search waits for one that was never tried, an
 
 In an emulated wide-area mesh of 20 servers, the first search of 1,000 data sets took 0.5 to 1.0 s, with 64 reads at once.
 On the stable address, the index of 2 million files and 10,000 data sets was complete 7 s after the first request, over loopback; the process then had 640 MB.
+
+## The stored index
+
+**Problem.** The first search or sitemap after each start of a mirror took 6 to 8.5 s, against 300 ms. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Build it in memory after each start | 106 MB and 20,000 reads at every start of every mirror, and ten times the memory at 20 million entries |
+| Search the manifest without an index | Reading its pages alone takes seconds |
+| Redirect to the stable address | An archive need not have one |
+| Save the index after a search | The first search of each mirror stays slow, and the file goes stale |
+| A key-value store, or an append-only file | Less to write, but retired text stays until a compaction, and a store has goroutines and fails hard on a full disk |
+| Two files, rewritten as streams in the background | Chosen. They are only a cache: a search loads them and applies the later changes as before |
+
+`paths` has an epoch. `summaries` has none, since an entry names its content, so it survives a recovery and a rebuild of the other.
+The block merger takes an iterator and a callback, so one function updates both the memory and the file.
+
+In one local run at a load average of 13 to 55, the first request after a restart took 159 to 174 ms for the sitemap, 164 to 194 ms for a word and 221 to 297 ms for the slowest pattern, three times each.
+The same process took 5.9 s without the files. A save took 1 ms without a change, 0.6 s after a publication, and 6.2 s the first time.
+
+**Cost.** Every mirror now reads each description and README once in its life: 1,000 in a save, so 10,000 new data sets take about four hours, and 600 mirrors make about 800 reads a second meanwhile (calculated).
+A mirror that is never searched pays that too. Saves write at most 128 KiB/s on average, and none starts in the first 10 minutes.
+
+**Roofline.** Loading copies 104 MB three times, from the page cache through the checksum and the decoder. One copy would take about 25 ms.
+**What remains.** A new mirror's first 15 minutes, a cold page cache on a slow disk, and changes in many blocks since the last save.
 
 ## Finding paths
 
