@@ -90,7 +90,7 @@ func (s *Saver) SaveIndex(ctx context.Context, epoch uint64) error {
 	if hasChanges {
 		documents, err = savePaths(ctx, s.index, records, storedEpoch, epoch)
 	} else {
-		for range readBlocks(records) { //nolint:revive // The documents follow the blocks.
+		for range readBlocks(records) { // The documents follow the blocks.
 		}
 		documents, err = readDocumentFiles(records), records.err
 	}
