@@ -25,6 +25,8 @@ const (
 	newReaderCount = 128
 	// recoveryTime is how long after its outage a server gets no plain read.
 	recoveryTime = 10 * time.Second
+	// stopLeadTime is how long before its outage a server gets none even if all others have faults too.
+	stopLeadTime = 2 * time.Second
 	bufferBytes  = 64 << 10
 )
 
@@ -89,16 +91,17 @@ func (g *readers) performRead(ctx context.Context, index int, read request) (mir
 }
 
 // selectPlainMirror returns one of the fastest servers of the region that have no fault around
-// offset, or of any region if it has none. A plain reader cannot fail over, and trusts its mirror.
+// offset, or of any region if it has none. After a restart of all servers it is one that runs. A plain reader cannot fail over, and trusts its mirror.
 func (g *readers) selectPlainMirror(index int, offset time.Duration) testnet.Server {
-	isFaulty := make([]bool, len(g.state.Servers))
+	isFaulty, isStopped := make([]bool, len(g.state.Servers)), make([]bool, len(g.state.Servers))
 	for _, fault := range g.faults {
 		if fault.Start <= offset+readTimeout && offset < fault.End+recoveryTime {
 			isFaulty[fault.Server] = true
+			isStopped[fault.Server] = isStopped[fault.Server] || (fault.Start <= offset+stopLeadTime && offset < fault.End)
 		}
 	}
 	// Each preference outweighs the later ones and any link rate.
-	const honestScore, healthyScore, nearScore = 4 << 20, 2 << 20, 1 << 20
+	const honestScore, runningScore, healthyScore, nearScore = 8 << 20, 4 << 20, 2 << 20, 1 << 20
 	var best []int
 	bestScore := -1
 	for candidate := range g.state.Topology.ServerCount {
@@ -106,6 +109,9 @@ func (g *readers) selectPlainMirror(index int, offset time.Duration) testnet.Ser
 		score := server.LinkMbit
 		if !g.isCheat[candidate] {
 			score += honestScore
+		}
+		if !isStopped[candidate] {
+			score += runningScore
 		}
 		if !isFaulty[candidate] {
 			score += healthyScore
