@@ -146,23 +146,32 @@ func (v stageView) hasFileAfterCommit(selector string) (isFound bool, failure er
 // listJunctions returns each path that the additions among operations could make both a file and a directory,
 // together with the manifest or with the stage. No set has two additions that conflict in that way.
 func (v stageView) listJunctions(operations []Operation) (junctions []string, err error) {
-	addIfUsed := func(path, selector string) error {
-		staged, err := v.findOperation(selector, "", isAnyOperation)
-		isUsed := staged.Kind != 0
-		if err = cmp.Or(err, v.scanLive(selector, func(manifest.Entry) bool { isUsed = true; return false })); isUsed {
+	isUsed := func(selector string) bool {
+		staged, findErr := v.findOperation(selector, "", isAnyOperation)
+		isFound := staged.Kind != 0
+		err = cmp.Or(err, findErr, v.scanLive(selector, func(manifest.Entry) bool { isFound = true; return false }))
+		return isFound
+	}
+	// hasFiles is by the selector of a directory. Most additions are in one without files, and need no scan of their own.
+	hasFiles, checkedDirectories := map[string]bool{}, map[string]bool{}
+	for index := 0; index < len(operations) && err == nil; index++ {
+		if !isAddition(operations[index]) {
+			continue
+		}
+		path := operations[index].Path
+		parent := path[:strings.LastIndexByte(path, '/')+1]
+		if _, isKnown := hasFiles[parent]; !isKnown {
+			hasFiles[parent] = isUsed(parent)
+		}
+		if hasFiles[parent] && isUsed(path+"/") {
 			junctions = append(junctions, path)
 		}
-		return err
-	}
-	checkedDirectories := map[string]bool{}
-	for index := 0; index < len(operations) && err == nil; index++ {
-		if path := operations[index].Path; isAddition(operations[index]) {
-			err = addIfUsed(path, path+"/")
-			for directory := range listAncestors(path) {
-				if err != nil || checkedDirectories[directory] {
-					break
-				}
-				checkedDirectories[directory], err = true, addIfUsed(directory, directory+"\x00")
+		for directory := range listAncestors(path) {
+			if checkedDirectories[directory] {
+				break
+			}
+			if checkedDirectories[directory] = true; isUsed(directory + "\x00") {
+				junctions = append(junctions, directory)
 			}
 		}
 	}
