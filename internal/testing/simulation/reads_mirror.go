@@ -102,12 +102,10 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 	header := scheduling.Header{Load: scheduling.Load{Wait: wait, FreeRate: m.queue.FreeRate(now)}, IsRelayed: request.isRelayed}
 	header.Suspects = scheduling.ListSuspects(now, m.filler.scheduler)
 	if task.ByteCount > 0 && !request.isRelayed {
-		for range attempt.PartCount {
-			header.CopyCount = m.demand.RecordRead(now, scheduling.PieceRead{
-				Object: task.Object, PieceIndex: task.PieceIndex, ByteCount: request.size / int64(attempt.PartCount),
-				Region: attempt.Region, IsRemote: attempt.Region != m.Region, CopyCount: attempt.CopyCount, IsRefused: !isAdmitted,
-			}, m.LinkMbit)
-		}
+		header.CopyCount = m.demand.RecordRead(now, scheduling.PieceRead{
+			Object: task.Object, PieceIndex: task.PieceIndex, ByteCount: request.size / int64(attempt.PartCount),
+			Region: attempt.Region, IsRemote: attempt.Region != m.Region, CopyCount: attempt.CopyCount, IsRefused: !isAdmitted,
+		}, m.LinkMbit)
 	}
 	switch {
 	case !isAdmitted:

@@ -21,7 +21,9 @@ func sendSplitRequest(ctx context.Context, p *piece, whole *spanResponse) (err e
 	results := make([]chan error, len(parts)-1)
 	for index, part := range parts[1:] {
 		results[index] = make(chan error)
-		go func() { results[index] <- call.get(ctx, &followingRequest{&part.query, leading}, part.readResponse) }()
+		go func() { // Only the first part reports its connection and its header.
+			results[index] <- call.downloader.pool.get(ctx, call.Mirror.URL, &followingRequest{&part.query, leading}, nil, part.readResponse)
+		}()
 	}
 	err = call.get(ctx, leading, parts[0].readResponse)
 	leading.releaseIfUnserved(err)
@@ -45,6 +47,7 @@ func splitResponse(whole *spanResponse, partCount int) []*spanResponse {
 			part.query.Span.Length = rest.Length / remainingCount / content.GroupSize * content.GroupSize
 		}
 		if index > 0 {
+			part.query.Region = ""  // The server counts the piece once toward the region's demand.
 			part.query.MaxWait *= 2 // It may wait for the earlier parts, and its refusal alone would cost a round trip.
 		}
 		parts[index], rest = part, content.Span{Offset: part.query.Span.End(), Length: rest.End() - part.query.Span.End()}

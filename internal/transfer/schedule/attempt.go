@@ -162,7 +162,7 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	}
 }
 
-// RecordBytes is called after the header, when byteCount further bytes of the body have arrived.
+// RecordBytes is called after the header, or before it for a later part, when byteCount further bytes of the body have arrived.
 // verifiedBytes is the length of the body's verified prefix, and 0 for a lookup.
 func (a *Attempt) RecordBytes(now time.Time, byteCount, verifiedBytes int64) {
 	if a.hasEnded {
