@@ -27,8 +27,10 @@ type endpoint struct {
 	proxy *url.URL
 	// requestPrefix and requestSuffix surround a request's route. Further fields may follow.
 	requestPrefix, requestSuffix string
-	// pendingCount counts the pending connections within reservedPendingCount.
-	pendingCount atomic.Int32
+	// reservedSlots has one element for each pending connection within reservedPendingCount.
+	reservedSlots chan struct{}
+	// returnedConnections is unbuffered, and passes a connection that has become idle to a waiting dial.
+	returnedConnections chan *connection
 	// dialedAt is the time of the last successful dial, or nil.
 	dialedAt atomic.Pointer[time.Time]
 }
@@ -41,7 +43,7 @@ func newEndpoint(baseURL string, findProxy func(*http.Request) (*url.URL, error)
 	if parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
 		return nil, fmt.Errorf("url=%q must start with http://HOST or https://HOST", baseURL)
 	}
-	e := &endpoint{url: parsed}
+	e := &endpoint{url: parsed, reservedSlots: make(chan struct{}, reservedPendingCount), returnedConnections: make(chan *connection)}
 	e.proxy, err = findProxy(&http.Request{URL: parsed})
 	if err != nil {
 		return nil, err
@@ -77,18 +79,34 @@ func (f dialFunc) Dial(network, address string) (net.Conn, error) {
 }
 
 // dial connects directly, over IPv6 or IPv4, or through the proxy that
-// HTTP_PROXY, HTTPS_PROXY and NO_PROXY select.
+// HTTP_PROXY, HTTPS_PROXY and NO_PROXY select. At the limit of pending connections it may return a reused one.
 func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.stallTimeout)
 	defer cancel()
 	if err := p.guard.CheckTarget(ctx, target.url, target.proxy); err != nil {
 		return nil, err
 	}
+	release, reused, err := target.acquirePending(ctx)
+	if release == nil {
+		return reused, err
+	}
+	fresh, err := p.connect(ctx, target, release)
+	if err != nil {
+		release()
+	}
+	return fresh, err
+}
+
+// connect opens a connection that calls release when it is no longer pending.
+func (p *connectionPool) connect(ctx context.Context, target *endpoint, release func()) (*connection, error) {
 	segmentBytes := 0
-	direct := target.limitPending(func(ctx context.Context, network, address string) (net.Conn, error) {
+	direct := dialFunc(func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := p.dialer(ctx, network, address)
-		segmentBytes = tcpsocket.ReadSegmentSize(socket) // The result of limitPending hides the socket's type.
-		return socket, err
+		if err != nil {
+			return nil, err
+		}
+		segmentBytes = tcpsocket.ReadSegmentSize(socket) // pendingSocket hides the socket's type.
+		return &pendingSocket{socket, release}, nil
 	})
 	var dialer proxy.ContextDialer = direct
 	firstHop := target.url
@@ -108,11 +126,11 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 	c := &connection{socket: socket, stream: socket, endpoint: target, stallTimeout: p.stallTimeout, segmentBytes: segmentBytes}
 	openConnectionCount.Add(1)
 	stopWatching := context.AfterFunc(ctx, c.close)
-	err = p.secure(c, firstHop)
+	err = secureConnection(c, p.tlsConfig, firstHop)
 	if err == nil && firstHop != target.url && target.url.Scheme == "https" {
 		err = openTunnel(c.stream, target)
 		if err == nil {
-			err = p.secure(c, target.url)
+			err = secureConnection(c, p.tlsConfig, target.url)
 		}
 	}
 	if !stopWatching() {
@@ -126,12 +144,12 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 	return c, nil
 }
 
-// secure starts TLS on c if peer's scheme is https.
-func (p *connectionPool) secure(c *connection, peer *url.URL) error {
+// secureConnection starts TLS on c if peer's scheme is https.
+func secureConnection(c *connection, config *tls.Config, peer *url.URL) error {
 	if peer.Scheme != "https" {
 		return nil
 	}
-	config := p.tlsConfig.Clone()
+	config = config.Clone()
 	if config.ServerName == "" {
 		config.ServerName = peer.Hostname()
 	}

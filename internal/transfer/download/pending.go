@@ -5,9 +5,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 )
 
 // A new connection is pending until its first byte arrives. The scheduler needs seconds to find a
@@ -17,7 +14,6 @@ const (
 	reservedPendingCount = 2
 	// maxSharedPendingCount bounds the further ones of the process, however many Downloaders it has.
 	maxSharedPendingCount = 2048
-	pendingPollInterval   = 50 * time.Millisecond
 )
 
 var sharedPendingCount atomic.Int32
@@ -30,35 +26,25 @@ func tryIncrement(count *atomic.Int32, limit int32) bool {
 	return false
 }
 
-// acquirePending waits until a further connection to e may be pending, and returns the count that includes it.
-func (e *endpoint) acquirePending(ctx context.Context) (*atomic.Int32, error) {
-	for {
-		if tryIncrement(&e.pendingCount, reservedPendingCount) {
-			return &e.pendingCount, nil
-		}
-		if tryIncrement(&sharedPendingCount, maxSharedPendingCount) {
-			return &sharedPendingCount, nil
-		}
-		if err := wakeup.Sleep(ctx, pendingPollInterval); err != nil {
-			return nil, err
-		}
+// acquirePending waits until a further connection to e may be pending, and returns the idempotent function that ends
+// that state. If another request returns a connection to e first, it returns that as reused instead.
+func (e *endpoint) acquirePending(ctx context.Context) (release func(), reused *connection, _ error) {
+	releaseReserved := sync.OnceFunc(func() { <-e.reservedSlots })
+	select {
+	case e.reservedSlots <- struct{}{}:
+		return releaseReserved, nil, nil
+	default:
 	}
-}
-
-// limitPending returns dial within the bounds on pending connections.
-func (e *endpoint) limitPending(dial dialFunc) dialFunc {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		count, err := e.acquirePending(ctx)
-		if err != nil {
-			return nil, err
-		}
-		release := sync.OnceFunc(func() { count.Add(-1) })
-		socket, err := dial(ctx, network, address)
-		if err != nil {
-			release()
-			return nil, err
-		}
-		return &pendingSocket{socket, release}, nil
+	if tryIncrement(&sharedPendingCount, maxSharedPendingCount) {
+		return sync.OnceFunc(func() { sharedPendingCount.Add(-1) }), nil, nil
+	}
+	select {
+	case e.reservedSlots <- struct{}{}:
+		return releaseReserved, nil, nil
+	case reused = <-e.returnedConnections:
+		return nil, reused, nil
+	case <-ctx.Done():
+		return nil, nil, context.Cause(ctx)
 	}
 }
 

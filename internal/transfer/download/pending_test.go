@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 func TestSilentMirrorsHoldFewSocketsOfAllDownloaders(t *testing.T) {
@@ -39,6 +41,39 @@ func TestSilentMirrorsHoldFewSocketsOfAllDownloaders(t *testing.T) {
 		reads.Wait()
 		if actual := sharedPendingCount.Load(); actual > initialCount {
 			t.Errorf("sharedPendingCount=%d after the reads, expected at most %d", actual, initialCount)
+		}
+	})
+}
+
+func TestDialAtThePendingLimitTakesAReturnedConnectionOrAReservedSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sharedPendingCount.Add(maxSharedPendingCount)
+		defer sharedPendingCount.Add(-maxSharedPendingCount)
+		pool := newConnectionPool(Options{StallTimeout: time.Minute, DialContext: func(context.Context, string, string) (net.Conn, error) {
+			socket, _ := net.Pipe()
+			return socket, nil
+		}})
+		target, err := pool.findEndpoint("http://mirror.invalid")
+		require.NoError(t, err)
+		dialed, startTime := make(chan *connection, reservedPendingCount+2), time.Now()
+		for range cap(dialed) {
+			go func() {
+				result, _ := pool.dial(t.Context(), target) // After an error the checks below fail.
+				dialed <- result
+			}()
+		}
+		if synctest.Wait(); len(dialed) != reservedPendingCount {
+			t.Fatalf("connectionCount=%d, expected %d", len(dialed), reservedPendingCount)
+		}
+		returned, closed := <-dialed, <-dialed
+		defer returned.close()
+		if pool.putIdle(returned); <-dialed != returned {
+			t.Error("a waiting dial did not get the returned connection")
+		}
+		closed.close()
+		(<-dialed).close()
+		if elapsed := time.Since(startTime); elapsed > 0 {
+			t.Errorf("the waiting dials took elapsed=%v, expected 0", elapsed)
 		}
 	})
 }

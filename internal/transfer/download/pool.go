@@ -111,6 +111,11 @@ func (p *connectionPool) discardIdle(baseURL string) {
 // putIdle keeps c for the next request to its mirror. A full pool closes its least recently used connection instead
 // of c, so that connections to many rarely used mirrors do not make every request to a busy one dial.
 func (p *connectionPool) putIdle(c *connection) {
+	select {
+	case c.endpoint.returnedConnections <- c:
+		return
+	default:
+	}
 	c.idleSince = time.Now()
 	closed := c
 	p.mutex.Lock()
