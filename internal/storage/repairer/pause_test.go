@@ -37,3 +37,30 @@ func TestResumedServerWaitsForVerdictsOnlyAfterALongPause(t *testing.T) {
 		})
 	}
 }
+
+func TestResumedServerPlansNoRepairFromItsOutdatedSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy := membership.DefaultPolicy()
+		policy.ShardBits = testShardBits
+		f := openFixture(t, membershiptest.NewWithPolicy(12, 12, policy), 0, 0)
+		f.publish(100)
+		var state pollState
+		pollFor := func(duration time.Duration) int {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Second) {
+				f.poll(&state)
+			}
+			return len(f.latestPlan.Load().Emergencies)
+		}
+		pollFor(2 * policy.StartGracePeriod)
+		time.Sleep(45 * time.Second)
+		for index := 3; index < 12; index++ {
+			f.failed[index] = true
+		}
+		if actual := pollFor(6 * time.Second); actual > 0 {
+			t.Errorf("emergencyCount=%d before three exchanges of gossip, expected 0", actual)
+		}
+		if pollFor(3*time.Second) == 0 {
+			t.Error("emergencyCount=0 for servers that stay unverified, expected some")
+		}
+	})
+}

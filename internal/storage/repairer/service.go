@@ -216,9 +216,14 @@ const repairStartDeadline = 2 * time.Minute
 type pollState struct {
 	assigned         *attestation.ShardSet
 	polledAt         time.Time
+	staleUntil       time.Time // After a pause, the audit snapshot is outdated until then.
 	surplusCheckedAt time.Time
 	surplusRevision  uint64
 }
+
+// minStalePause is the pause of this process from which the attestations that it knows may make running servers look offline.
+// Under an accelerated policy a shorter one does too, but a busy machine delays polls by as much.
+const minStalePause = 20 * time.Second
 
 func (s *Service) poll(state *pollState) {
 	input, ok := s.readInput()
@@ -226,13 +231,19 @@ func (s *Service) poll(state *pollState) {
 		return
 	}
 	s.config.Holdings.SetReceiptNeeded(s.config.Holdings.IsDraining() && s.isReceiptNeeded(input.Snapshot))
+	pause := input.Now.Sub(cmp.Or(state.polledAt, input.Now))
+	if pause >= minStalePause { // Gossip needs a few exchanges to renew the snapshot.
+		state.staleUntil = input.Now.Add(min(s.config.Policy.RepairStartTimeout/2, repairStartDeadline-pause))
+	}
+	if state.polledAt = input.Now; input.Now.Before(state.staleUntil) {
+		return
+	}
 	s.plannerMutex.Lock()
-	if !state.polledAt.IsZero() && input.Now.Sub(state.polledAt) > max(s.config.Policy.PassLifetime, repairStartDeadline) {
+	if pause > max(s.config.Policy.PassLifetime, repairStartDeadline) {
 		// Every pass that the server knew has expired during its pause, so it waits for verdicts as after a start.
 		// After a shorter pause, that wait could be the only cause of a missed deadline.
 		s.planner = repair.NewPlanner(s.config.Policy, s.config.Server, input.Now)
 	}
-	state.polledAt = input.Now
 	plan := s.planner.Plan(input)
 	s.planRevision = plan.Revision
 	s.plannerMutex.Unlock()
