@@ -135,7 +135,13 @@ func findInterface(host string) (string, error) {
 
 // pollServer adds the differences between consecutive polls of one process to usage.
 func (r *run) pollServer(ctx context.Context, usage *serverUsage) {
-	shardCount := 1 << r.state.Topology.Policy().ShardBits
+	recordClaims := func(metrics map[string]float64) {
+		usage.ClaimedFraction = metrics["storage_claimed_shards"] / float64(int(1)<<r.state.Topology.Policy().ShardBits)
+	}
+	// This precedes the first faults, some of which last for the whole run.
+	if metrics, err := fetchMetrics(ctx, r.state.Servers[usage.Index]); err == nil {
+		recordClaims(metrics)
+	}
 	var previousPID int
 	var previousUsage testnet.Usage
 	var previousMetrics map[string]float64
@@ -153,7 +159,7 @@ func (r *run) pollServer(ctx context.Context, usage *serverUsage) {
 			continue // It is offline.
 		}
 		usage.PeakAnonymousBytes = max(usage.PeakAnonymousBytes, current.AnonymousBytes)
-		usage.ClaimedFraction = metrics["storage_claimed_shards"] / float64(shardCount)
+		recordClaims(metrics)
 		if server.PID == previousPID {
 			usage.CPUTime += current.CPUTime - previousUsage.CPUTime
 			for series, value := range metrics {
