@@ -167,3 +167,32 @@ func TestSmallUploadsStayWithinTheDescriptorBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlySlowRequestsExtendTheTimeoutOfASilentHolder(t *testing.T) {
+	const size, holderCount, silence = 16 << 10, 7, 3 * time.Second
+	for requestDuration, expectsExtension := range map[time.Duration]bool{100 * time.Millisecond: false, time.Second: true} {
+		testWithJobs(t, func(t *testing.T) {
+			var link Link
+			startRequests := func() (flows []*Flow) {
+				for range holderCount {
+					flows = append(flows, link.BeginPriorityFlow(size))
+					flows[len(flows)-1].RecordWritten(size)
+				}
+				return flows
+			}
+			startRequests() // These holders stay silent.
+			startTime := time.Now()
+			for time.Since(startTime) < silence {
+				flows := startRequests()
+				time.Sleep(requestDuration)
+				for _, flow := range flows {
+					flow.Finish(true)
+				}
+				time.Sleep(max(0, time.Second/2-requestDuration))
+			}
+			if actual := link.MeasureIdleTime(startTime); (actual < silence) != expectsExtension {
+				t.Errorf("requestDuration=%v: idleTime=%v after silence=%v, expectsExtension=%t", requestDuration, actual, silence, expectsExtension)
+			}
+		})
+	}
+}
