@@ -127,7 +127,7 @@ func (f *Fetcher) Fetch(ctx context.Context, upload *holdings.Upload, offer prot
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	state := &fetch{Fetcher: f, upload: upload, objects: offer.Objects, progress: progress}
-	state.enqueueObjects(state.resolveSources(offer.Sources))
+	state.enqueueObjects(state.initializeSources(offer.Sources))
 	outcomes, usedShare := make(chan outcome), int64(0)
 	progressTime, progressBytes := time.Now(), int64(0)
 	for len(state.queue) > 0 || usedShare > 0 {
@@ -153,8 +153,8 @@ func (f *Fetcher) Fetch(ctx context.Context, upload *holdings.Upload, offer prot
 	return state.missing, firstErr
 }
 
-// resolveSources returns the first index of each object.
-func (f *fetch) resolveSources(serverIndexes [][]uint32) (indexes []uint32) {
+// initializeSources returns the first index of each object.
+func (f *fetch) initializeSources(serverIndexes [][]uint32) (indexes []uint32) {
 	peers, isSeen := map[uint32]*peer{}, make(map[content.Object]bool, len(f.objects))
 	f.sources = make([][]*peer, len(f.objects))
 	for index, object := range f.objects {
@@ -164,26 +164,35 @@ func (f *fetch) resolveSources(serverIndexes [][]uint32) (indexes []uint32) {
 		isSeen[object], indexes = true, append(indexes, uint32(index))
 		for _, serverIndex := range serverIndexes[index] {
 			if peers[serverIndex] == nil {
-				if mirror, isFound := f.FindPeer(serverIndex); isFound {
-					peers[serverIndex] = &peer{Mirror: mirror, progress: f.progress, windowBytes: f.computeWindow(mirror)}
-				}
+				peers[serverIndex] = &peer{serverIndex: serverIndex, progress: f.progress}
 			}
-			if source := peers[serverIndex]; source != nil {
-				f.sources[index] = append(f.sources[index], source)
-			}
+			f.sources[index] = append(f.sources[index], peers[serverIndex])
 		}
 	}
 	return indexes
 }
 
+// resolveAddress reports whether source may be contacted. A server that has just started learns the addresses during its first fetches.
+func resolveAddress(f *Fetcher, source *peer) bool {
+	if source.URL == "" {
+		if mirror, isFound := f.FindPeer(source.serverIndex); isFound {
+			source.Mirror, source.windowBytes = mirror, f.computeWindow(mirror)
+		}
+	}
+	return source.URL != ""
+}
+
 // enqueueObjects keeps the queue in the order of the offer, in which the objects arrive at their sources.
+// A source without an address is asked after the others.
 func (f *fetch) enqueueObjects(indexes []uint32) {
 	openTasks := map[*peer]int{}
 	for _, index := range indexes {
-		if len(f.sources[index]) == 0 {
+		skippedCount := slices.IndexFunc(f.sources[index], func(source *peer) bool { return resolveAddress(f.Fetcher, source) })
+		if skippedCount < 0 {
 			f.missing = append(f.missing, index)
 			continue
 		}
+		f.sources[index] = append(f.sources[index][skippedCount:], f.sources[index][:skippedCount]...)
 		source, size := f.sources[index][0], f.objects[index].Size
 		position, isOpen := openTasks[source]
 		if !isOpen || f.queue[position].byteCount+size > requestBytes || len(f.queue[position].indexes) == protocol.MaxRelayRanges {

@@ -133,6 +133,19 @@ func TestSlowJobContinuesForAnObjectThatIsRetired(t *testing.T) {
 	holders[1].requireReceipt(t, "job", upload)
 }
 
+func TestJobUsesASourceWhoseAddressArrivesLater(t *testing.T) {
+	t.Parallel()
+	holders, upload := startHolders(t), newUpload(1000)
+	require.NoError(t, holders[0].pushUpload(upload, bytes.NewReader(upload.data)))
+	holders[0].isUnknown.Store(true)
+	holders[1].fault = func(_ *http.Request, _ int64, data []byte) []byte {
+		holders[0].isUnknown.Store(false)
+		return data
+	}
+	holders[2].startJob(t, "job", upload, 0, 1)
+	holders[2].requireReceipt(t, "job", upload)
+}
+
 func TestObjectWithoutAnHonestSourceEarnsNoReceipt(t *testing.T) {
 	t.Parallel()
 	holders, upload := startHolders(t), newUpload(1000, 2000)

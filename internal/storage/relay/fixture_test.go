@@ -37,6 +37,8 @@ type holder struct {
 	// fault, if set, passes on or replaces each write of a relay response, given the bytes that all have sent.
 	fault     func(request *http.Request, sentBytes int64, data []byte) []byte
 	sentBytes atomic.Int64
+	// isUnknown hides its address from the other holders.
+	isUnknown atomic.Bool
 }
 
 type faultyWriter struct {
@@ -63,7 +65,7 @@ func startHolders(t testing.TB) (holders []*holder) {
 		uploads := receiver.New(receiver.Config{ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: ledger, Storage: storage, SlowJobTimeout: 200 * time.Millisecond, Fetcher: &relay.Fetcher{
 			ArchiveID: archive.ID, Key: key, HTTPClient: &http.Client{Transport: &http.Transport{}}, GetLink: func() (string, int) { return "", 1 },
 			FindPeer: func(serverIndex uint32) (download.Mirror, bool) {
-				if serverIndex >= holderCount {
+				if serverIndex >= holderCount || holders[serverIndex].isUnknown.Load() {
 					return download.Mirror{}, false
 				}
 				return download.Mirror{ID: archive.ServerKeys[serverIndex].Public(), URL: holders[serverIndex].URL}, true

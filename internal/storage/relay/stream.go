@@ -36,9 +36,11 @@ func (e sourceError) Unwrap() error { return e.error }
 
 // peer is a source of one fetch.
 type peer struct {
+	serverIndex uint32
+	// Mirror and windowBytes are zero until the address is known, and constant afterwards.
 	download.Mirror
-	progress    *Progress
 	windowBytes int64
+	progress    *Progress
 	// progressTime is that of the last byte from it.
 	progressTime atomic.Pointer[time.Time]
 }

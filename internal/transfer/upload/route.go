@@ -23,6 +23,9 @@ const (
 	setupRoundTripCount = 4
 	// connectionWindowBytes is what one connection carries in a round trip.
 	connectionWindowBytes = 3 << 20
+	// A job reads from at most maxTreeServerCount sources at once, and asks each for many objects below maxSharedRequestBytes in one
+	// request. Among more servers, jobs that read those from each other deadlock until a timeout. See journal/upload-relay.md.
+	maxTreeServerCount, maxSharedRequestBytes = 32, 2 << 20
 )
 
 func (b Batch) isWorthRelaying() bool {
@@ -147,16 +150,17 @@ func (r *router) listWaitingServers(index int) []placement.ServerIndex {
 }
 
 // linkHolders makes holders a tree behind origins, fast links first and then near ones. Each gets its parent as its first source, and
-// then the others, since any of them may become the feeder. Once the item has a receipt, each reads from an origin.
+// then the others, since any of them may become the feeder. Once the item has a receipt, or if a tree may deadlock, each reads from an origin.
 func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex) {
 	slices.SortStableFunc(holders, func(left, right placement.ServerIndex) int {
 		return cmp.Or(r.getSourceMbit(right)-r.getSourceMbit(left), cmp.Compare(r.getRoundTrip(left), r.getRoundTrip(right)))
 	})
 	successors := r.sortFeeders(index, slices.Concat(holders, r.listWaitingServers(index)))
+	mayDeadlock := len(r.Members.Servers) > maxTreeServerCount && r.Items[index].Object.Size < maxSharedRequestBytes
 	for position, server := range holders {
 		var sources []uint32
 		candidates, upstream := slices.Concat(origins, successors), origins
-		if len(r.states[index].signerServers) == 0 {
+		if len(r.states[index].signerServers) == 0 && !mayDeadlock {
 			upstream = slices.Concat(origins, holders[:position])
 		}
 		if len(upstream) > 0 {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
 func TestLargeBatchTakesFastLinksFirstAndReturnsToNoRegion(t *testing.T) {
@@ -74,5 +75,28 @@ func TestJobsAskTheNextFeederAfterTheirParentAndTheFirst(t *testing.T) {
 	slices.Reverse(survivors)
 	if actual := mesh.findRank(uint32(a.sortFeeders(0, survivors)[0])); actual != 2 {
 		t.Errorf("the next feeder has rank=%d, expected 2", actual)
+	}
+}
+
+func TestJobsOfALargeMeshReadSmallObjectsFromTheFeeder(t *testing.T) {
+	for size, expectsFeederOnly := range map[int64]bool{10_000: true, maxSharedRequestBytes: false} {
+		const serverCount, itemCount = 60, 1000
+		batch := (&linkMesh{archive: membershiptest.New(serverCount, serverCount), getEpoch: func() uint64 { return 0 }}).newBatch(itemCount, size)
+		a := batch.newCollector().newAssignment()
+		a.assignRanked()
+		for index, holders := range a.holders {
+			a.routeItem(index, holders)
+		}
+		indirectCount := 0
+		for _, relay := range a.relays {
+			for position, index := range relay.itemIndexes {
+				if push := a.pushes[placement.ServerIndex(relay.sources[position][0])]; push == nil || !slices.Contains(push.itemIndexes, index) {
+					indirectCount++
+				}
+			}
+		}
+		if len(a.relays) != serverCount || (indirectCount == 0) != expectsFeederOnly {
+			t.Errorf("size=%d: jobCount=%d read indirectCount=%d copies from another job, expectsFeederOnly=%t", size, len(a.relays), indirectCount, expectsFeederOnly)
+		}
 	}
 }
