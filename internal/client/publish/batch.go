@@ -61,7 +61,7 @@ func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body 
 	if err := describeFiles(ctx, files); err != nil {
 		return nil, err
 	}
-	save := &batchSave{draft: draft{body: body}, prepareSubmission: prepareSubmission, substitution: &upload.Substitution{Delay: min(maxSubstitutionDelay, p.Timeout/4)}}
+	save := &batchSave{draft: draft{body: body}, prepareSubmission: prepareSubmission, substitution: &upload.Substitution{Delay: computeSubstitutionDelay(p.Timeout)}}
 	var deletions []changeset.Operation
 	save.body.Operations, save.items = slices.Grow(save.body.Operations, len(files)), make([]upload.Item, 0, len(files))
 	for _, file := range files {
@@ -139,8 +139,37 @@ func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (u
 	if err != nil {
 		return upload.Batch{}, err
 	}
-	directory, err := session.RetryUnavailable(ctx, p.Timeout, p.getDirectory)
+	directory, err := waitForDirectory(ctx, p.Publisher, members)
 	return p.newBatch(members, directory, items), err
+}
+
+// computeSubstitutionDelay returns the time that servers get to start, within a publisher's timeout.
+func computeSubstitutionDelay(timeout time.Duration) time.Duration {
+	return min(maxSubstitutionDelay, timeout/4)
+}
+
+// waitForDirectory returns a directory that lists a quorum of the voters, or any after the substitution delay. Servers that have
+// just started know few others. An upload to those few would have to be repeated, and no earlier one could be certified.
+func waitForDirectory(ctx context.Context, p *Publisher, members *membership.Membership) (map[identity.PublicKey]download.Mirror, error) {
+	directory, err := session.RetryUnavailable(ctx, p.Timeout, p.getDirectory)
+	deadline := time.Now().Add(computeSubstitutionDelay(p.Timeout))
+	for err == nil && !listsQuorum(directory, members.VoterSet()) && time.Now().Before(deadline) {
+		if err = wakeup.Sleep(ctx, session.FirstRetryDelay); err == nil {
+			p.expireDirectory()
+			directory, err = session.RetryUnavailable(ctx, p.Timeout, p.getDirectory)
+		}
+	}
+	return directory, err
+}
+
+func listsQuorum(directory map[identity.PublicKey]download.Mirror, voters membership.VoterSet) bool {
+	listedCount := 0
+	for _, voter := range voters {
+		if _, isListed := directory[voter]; isListed {
+			listedCount++
+		}
+	}
+	return listedCount >= voters.QuorumSize()
 }
 
 func (p *publication) newBatch(members *membership.Membership, directory map[identity.PublicKey]download.Mirror, items []upload.Item) upload.Batch {
