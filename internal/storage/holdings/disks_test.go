@@ -345,6 +345,11 @@ func TestOnlyAnEmptyOrOwnDirectoryBecomesADisk(t *testing.T) {
 	require.ErrorIs(t, h.Disks().Prepare(h.directories[0], false), nil)
 	require.ErrorIs(t, h.Disks().Prepare(filepath.Join(t.TempDir(), "unmounted", "disk"), false), os.ErrNotExist)
 	require.ErrorIs(t, other.Disks().Prepare(h.directories[0], false), backend.ErrForeign)
+	// A server marks its data directory before it starts the service. Here only the state file tells it from a disk.
+	require.WaitUntil(t, waitTimeout, "the state is saved", func() bool {
+		_, err := os.Stat(filepath.Join(h.config.DataDirectory, "holdings.state"))
+		return err == nil
+	})
 	if err := other.Disks().Prepare(h.config.DataDirectory, true); err == nil {
 		t.Error("the data directory of another server became a disk")
 	}
