@@ -38,7 +38,6 @@ type fileSystem struct {
 	// startUnix is the modification time of every directory.
 	startUnix  int64
 	nodes      *nodeTable
-	preloader  *preloader
 	logLimiter *rate.Limiter
 	// canSkipOpen is set before the first request.
 	canSkipOpen bool
@@ -59,7 +58,7 @@ func newFileSystem(ctx context.Context, config Config) *fileSystem {
 	return &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, config: config, startUnix: time.Now().Unix(),
 		owner: fuse.Owner{Uid: uint32(os.Getuid()), Gid: uint32(os.Getgid())}, logLimiter: rate.NewLimiter(1, maxLogBurst),
-		nodes: newNodeTable(), preloader: newPreloader(),
+		nodes: newNodeTable(),
 	}
 }
 
@@ -165,10 +164,6 @@ func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return 
 func (f *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	opened := f.nodes.get(input.NodeId)
 	buffer = buffer[:max(0, min(int64(input.Size), opened.file.Size-int64(input.Offset)))]
-	read := byteRange{int64(input.Offset), int64(input.Offset) + int64(len(buffer))}
-	if window := f.preloader.recordRead(input.NodeId, read, opened.file.Size); window.start < window.end {
-		go preloadWindow(path.Join(f.config.MountPoint, opened.name), window)
-	}
 	status := f.runRequest(interrupt, opened.name, func() error {
 		_, err := f.config.Cache.ReadAt(f.ctx, opened.file, buffer, int64(input.Offset))
 		return err

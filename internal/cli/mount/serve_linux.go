@@ -24,7 +24,7 @@ const (
 	// maxReadBytes is the kernel's default limit for one request.
 	maxReadBytes = 1 << 20
 	// maxBackgroundCount bounds the reads of the page cache that are in flight, each of which may wait for a mirror.
-	maxBackgroundCount = 2048
+	maxBackgroundCount = 256
 )
 
 // CheckSupport returns an error that wraps [ErrUnsupported] unless this user can mount a FUSE file system.
@@ -65,7 +65,6 @@ func Serve(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	checkedEpoch := config.Archive.Epoch().Number
-	config.MountPoint = mountPoint
 	files := newFileSystem(ctx, config)
 	server, err := fuse.NewServer(files, mountPoint, &fuse.MountOptions{
 		Name: "mirrormesh", FsName: "mirrormesh", Options: []string{"ro", "default_permissions"}, AllowOther: config.AllowsOtherUsers,
