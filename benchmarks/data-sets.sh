@@ -13,8 +13,8 @@ set -euo pipefail
 MIRRORMESH_BIN=$(realpath "${MIRRORMESH_BIN:-bin}")
 MIRRORMESH_TESTNET=$(realpath "${MIRRORMESH_TESTNET:-$(dirname "$0")/../bin/mirrormesh-testnet}")
 : "${DATA_SETS:=large,mixed,chunks}" "${FILE_SEED:=$RANDOM}" "${SERVER_COUNT:=28}" "${MTU:=1500}"
-# Further flags of `wide-area up`, and the flags of `wide-area run`.
-: "${UP_FLAGS:=}" "${LOAD_FLAGS:=--duration 30s}" "${LOAD_SEED:=$RANDOM}"
+# Further flags of `wide-area up`, and the flags of `wide-area run`. ALONE_DURATION is that of the load without transfers; 0 omits it.
+: "${UP_FLAGS:=}" "${LOAD_FLAGS:=--duration 30s}" "${LOAD_SEED:=$RANDOM}" "${ALONE_DURATION:=}"
 export MIRRORMESH_BIN MIRRORMESH_TESTNET DATA_SETS FILE_SEED SERVER_COUNT UP_FLAGS PATH=$PATH:/usr/sbin
 coordinator=10.0.0.1
 
@@ -88,20 +88,26 @@ run_load() {
 	run_on_every_machine run --seed "$LOAD_SEED" --output "$1" $LOAD_FLAGS >"$1.txt" 2>"$1.log" || { tail -n 5 "$1.log" >&2; return 1; }
 }
 
-# Both loads have one seed. The first finds the servers' caches colder, so a shorter one precedes it.
+# All loads have one seed. The first finds the servers' caches colder, so a shorter one precedes it.
 measure_beside_load() {
-	local results load_process_id status=0
+	local results process_id status=0
 	results=$(mktemp -d "$MESH_DIRECTORY/load-XXXX")
-	LOAD_FLAGS="$LOAD_FLAGS --duration 10s --offline 0 --cheating 0" run_load "$results/warm-up"
-	run_load "$results/alone"
-	run_load "$results/beside" &
-	load_process_id=$!
-	measure_transfers --beside-load "$results/beside" "$@" >"$results/transfers.txt" || status=1
-	wait $load_process_id || status=1
+	if [[ $ALONE_DURATION != 0 ]]; then
+		LOAD_FLAGS="$LOAD_FLAGS --duration 10s --offline 0 --cheating 0" run_load "$results/warm-up"
+		LOAD_FLAGS="$LOAD_FLAGS ${ALONE_DURATION:+--duration $ALONE_DURATION}" run_load "$results/alone"
+	fi
+	measure_transfers --beside-load "$results/beside" "$@" >"$results/transfers.txt" &
+	process_id=$!
+	until [[ -d $results/beside ]]; do
+		kill -0 $process_id 2>/dev/null || return 1
+		sleep 0.1
+	done
+	run_load "$results/beside" || status=1
+	wait $process_id || status=1
 	cat "$results/beside.txt" "$results/transfers.txt"
 	echo "LOAD_SEED=$LOAD_SEED $LOAD_FLAGS"
 	awk '$1 == "warm" && NF == 8 { name = FILENAME; gsub(/.*\/|\.txt/, "", name); printf "%s: %d warm reads, p50 %s ms, p99 %s ms, %d failed\n", name, $2, $3, $4, $8 }' \
-		"$results/alone.txt" "$results/beside.txt"
+		"$results"/[ab]*.txt
 	return $status
 }
 

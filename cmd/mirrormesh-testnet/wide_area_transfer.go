@@ -34,15 +34,18 @@ func newTransferCommand() *cobra.Command {
 	flags.StringVar(&options.Region, "region", "eu", "region of the clients and of the peers' mirror")
 	flags.IntVar(&options.LinkMbit, "link-mbit", 4000, "link rate of each client: 1000 or 4000")
 	flags.IntVar(&options.ClientCount, "clients", 1, "number of clients that transfer at the same time")
-	flags.IntVar(&options.RepeatCount, "repeats", 1, "number of runs of each case and data set")
+	flags.IntVar(&options.RepeatCount, "repeats", 1, "number of runs of each case and data set; 0, the default of --beside-load, repeats until its reads end")
 	flags.DurationVar(&options.ReplicationTimeout, "replication-timeout", 30*time.Second, "longest wait for the last copy after a publish has returned")
 	flags.StringVar(&options.Program, "program", "", "`FILE` of the clients' mirrormesh (default: the servers')")
 	flags.StringVar(&options.ClientDirectory, "client-directory", "", "`DIRECTORY` for the clients' files (default: the mesh's)")
-	flags.StringVar(&options.LoadDirectory, "beside-load", "", "new output `DIRECTORY` of a run: repeat one case, by default get, during its reads")
+	flags.StringVar(&options.LoadDirectory, "beside-load", "", "`DIRECTORY` to create when a client is ready; one case, by default get, starts with the reads of the run that writes there")
 	return setMeshRunner(command, func(mesh *widearea.Mesh) error {
 		options.Command = flags.Args()
 		if options.LoadDirectory != "" && !flags.Changed("cases") {
 			options.Cases = []string{"get"}
+		}
+		if options.LoadDirectory != "" && !flags.Changed("repeats") {
+			options.RepeatCount = 0
 		}
 		if err := options.Validate(); err != nil {
 			return usageError{err}

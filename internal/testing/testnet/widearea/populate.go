@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -143,6 +144,8 @@ func (m *Mesh) writeObjects(directory string, objects []content.Object, indexes 
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
+	// Machines that share the directory also share a host, and wait for the lock.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU()))
 	store, err := objectstore.Open(directory, objectstore.Options{})
 	if err != nil {
 		return err

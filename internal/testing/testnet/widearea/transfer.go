@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,7 +42,8 @@ type TransferOptions struct {
 	// Region and LinkMbit select the machines of the clients, which all transfer at the same time.
 	Region                string
 	LinkMbit, ClientCount int
-	RepeatCount           int
+	// RepeatCount is 0 for transfers that repeat during the reads of LoadDirectory. Their end interrupts the last one.
+	RepeatCount int
 	// ReplicationTimeout bounds the wait for the last copy, after a publish has returned.
 	ReplicationTimeout time.Duration
 	// Program is the clients' mirrormesh. The default is the servers'.
@@ -50,8 +52,8 @@ type TransferOptions struct {
 	Command []string
 	// ClientDirectory receives the clients' files until the measurement ends. The default is the mesh's directory.
 	ClientDirectory string
-	// LoadDirectory, if set, is the new output directory of a [Mesh.Run]. The transfers then start with
-	// its reads, and repeat until they end.
+	// LoadDirectory, if set, is created once a client is ready. The caller then starts a [Mesh.Run] with that
+	// output directory, and the transfers start with its reads.
 	LoadDirectory string
 }
 
@@ -63,14 +65,16 @@ func (o TransferOptions) Validate() (err error) {
 		}
 	}
 	switch {
+	case o.RepeatCount == 0 && o.LoadDirectory == "":
+		return errors.New("repeats=0 needs beside-load")
 	case !slices.Contains(testnet.RegionNames[:], o.Region) || !slices.Contains(clientLinksMbit, o.LinkMbit):
 		return fmt.Errorf("region=%q must be one of %v, and link-mbit=%d one of %v", o.Region, testnet.RegionNames, o.LinkMbit, clientLinksMbit)
-	case o.ClientCount < 1 || o.ClientCount > maxClientCount || o.RepeatCount < 1 || o.RepeatCount > maxRepeatCount:
-		return fmt.Errorf("clients=%d must be from 1 to %d, and repeats=%d from 1 to %d", o.ClientCount, maxClientCount, o.RepeatCount, maxRepeatCount)
+	case o.ClientCount < 1 || o.ClientCount > maxClientCount || o.RepeatCount < 0 || o.RepeatCount > maxRepeatCount:
+		return fmt.Errorf("clients=%d must be from 1 to %d, and repeats=%d from 0 to %d", o.ClientCount, maxClientCount, o.RepeatCount, maxRepeatCount)
 	case slices.Contains(o.Cases, caseCommand) != (len(o.Command) > 0):
 		return fmt.Errorf("cases=%v must include %q exactly if there is a command; it is %q", o.Cases, caseCommand, o.Command)
-	case o.LoadDirectory != "" && (len(o.Cases) != 1 || o.RepeatCount != 1):
-		return fmt.Errorf("beside-load needs one case and repeats=1, not cases=%v and repeats=%d", o.Cases, o.RepeatCount)
+	case o.LoadDirectory != "" && len(o.Cases) != 1:
+		return fmt.Errorf("beside-load needs one case, not cases=%v", o.Cases)
 	}
 	return Files{FileCount: 1, EntryCount: 1, DataSets: o.DataSets}.Validate()
 }
@@ -82,6 +86,8 @@ type transferRun struct {
 	// meshDirectory has a subdirectory for each machine of the plan. workDirectory lasts for this run.
 	meshDirectory, workDirectory string
 	report                       *TransferReport
+	// requestLoad returns the interval of the reads beside the transfers, or the zero value.
+	requestLoad func() (interval, error)
 }
 
 // MeasureTransfers times real programs that transfer data sets. It runs on the coordinator of a mesh
@@ -89,6 +95,12 @@ type transferRun struct {
 // report has the transfers that ended before any error.
 func (m *Mesh) MeasureTransfers(ctx context.Context, options TransferOptions) (_ *TransferReport, err error) {
 	t := &transferRun{TransferOptions: options, mesh: m, meshDirectory: filepath.Dir(m.network.Directory()), report: &TransferReport{options: options}}
+	t.requestLoad = sync.OnceValues(func() (_ interval, err error) {
+		if t.LoadDirectory != "" {
+			t.report.load, err = waitForLoad(ctx, t.LoadDirectory)
+		}
+		return t.report.load, err
+	})
 	if len(t.DataSets) == 0 {
 		t.DataSets = m.Files.DataSets
 	}
@@ -117,12 +129,8 @@ func (t *transferRun) measureCase(ctx context.Context, name string) (err error) 
 	if name == caseControl {
 		dataSets = []dataset.Specification{""}
 	}
-	if t.LoadDirectory != "" {
-		if t.report.load, err = waitForLoad(ctx, t.LoadDirectory); err != nil {
-			return err
-		}
-	}
-	for index := 0; len(dataSets) > 0 && (index < t.RepeatCount*len(dataSets) || time.Now().Before(t.report.load.End)); index++ {
+	isLoadRunning := t.RepeatCount == 0
+	for index := 0; len(dataSets) > 0 && (index < t.RepeatCount*len(dataSets) || isLoadRunning); index++ {
 		clients, ctx := errgroup.WithContext(ctx)
 		for clientIndex := range t.ClientCount {
 			clients.Go(func() error { return t.runNewClient(ctx, clientIndex, name, dataSets[index%len(dataSets)]) })
@@ -130,6 +138,7 @@ func (t *transferRun) measureCase(ctx context.Context, name string) (err error) 
 		if err := clients.Wait(); err != nil {
 			return err
 		}
+		isLoadRunning = isLoadRunning && time.Now().Before(t.report.load.End)
 	}
 	return nil
 }
@@ -168,6 +177,9 @@ func (m *Mesh) waitUntilVerified(ctx context.Context) error {
 }
 
 func waitForLoad(ctx context.Context, directory string) (load interval, err error) {
+	if err := os.Mkdir(directory, 0o755); err != nil {
+		return load, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout+prepareTimeout)
 	defer cancel()
 	err = testnet.WaitUntil(ctx, func() error { return readGobFile(filepath.Join(directory, intervalFileName), &load) })

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
@@ -18,6 +20,10 @@ import (
 const (
 	// unchangedSuffix marks the second run of a command, which has nothing to transfer.
 	unchangedSuffix = " again"
+	// interruptedSuffix marks a command that the end of the load has interrupted.
+	interruptedSuffix = " interrupted"
+	// timeoutExitCode is that of timeout(1).
+	timeoutExitCode = 124
 	maxOutputBytes  = 1000
 )
 
@@ -67,10 +73,18 @@ func (c *transferClient) measureControl(ctx context.Context) error {
 }
 
 // measureDownload runs arguments into an empty directory, and again unless a load is running. It compares every byte after each.
+// After an interruption, only the files with their final names count.
 func (c *transferClient) measureDownload(ctx context.Context, caseName string, arguments ...string) error {
 	files := c.dataSet.Plan(c.run.mesh.Files.Seed, c.dataSet.Name())
 	for _, label := range c.listLabels(caseName) {
 		sample, err := c.measureCommand(ctx, label, dataset.SumSizes(files), arguments)
+		if strings.HasSuffix(sample.label, interruptedSuffix) {
+			files = slices.DeleteFunc(files, func(file dataset.File) bool {
+				_, err := os.Lstat(filepath.Join(c.directory, file.Path))
+				return errors.Is(err, fs.ErrNotExist)
+			})
+			sample.byteCount = dataset.SumSizes(files)
+		}
 		if err == nil {
 			err = dataset.Compare(c.directory, files)
 		}
@@ -125,25 +139,33 @@ func (c *transferClient) recordSample(sample transferSample, err error) error {
 // measureCommand runs arguments on the client's machine, and not before the load has started.
 func (c *transferClient) measureCommand(ctx context.Context, label string, byteCount int64, arguments []string) (transferSample, error) {
 	sample := transferSample{label: label, dataSet: c.dataSet, byteCount: byteCount}
+	load, err := c.run.requestLoad()
+	if err := cmp.Or(err, testnet.Sleep(ctx, time.Until(load.Start))); err != nil {
+		return sample, err
+	}
+	if c.run.RepeatCount == 0 {
+		timeout := max(time.Until(load.End), time.Second)
+		arguments = append([]string{"timeout", "--foreground", fmt.Sprint(timeout.Seconds())}, arguments...)
+	}
 	// The kernel's peak memory for a direct child would include that of this process.
 	memoryPath := filepath.Join(c.directory, "peak-memory")
-	command := c.machine.newCommand(ctx, "/usr/bin/time", append([]string{"--format=%M", "--output", memoryPath}, arguments...)...)
+	command := c.machine.newCommand(ctx, "/usr/bin/time", append([]string{"--quiet", "--format=%M", "--output", memoryPath}, arguments...)...)
 	command.WaitDelay = time.Second
 	command.Env = append(os.Environ(), "HOME="+c.directory, "XDG_CACHE_HOME=", "XDG_STATE_HOME=", "XDG_CONFIG_HOME=",
 		"MIRRORMESH_ARCHIVE="+filepath.Join(c.directory, "archive.json"), "MIRRORMESH_CACHE="+filepath.Join(c.directory, "cache"),
 		"DATA_SET="+c.dataSet.Name(), "OUTPUT="+filepath.Join(c.directory, c.dataSet.Name()))
-	if err := testnet.Sleep(ctx, time.Until(c.run.report.load.Start)); err != nil {
-		return sample, err
-	}
 	servers, serversErr := c.run.listServers()
 	firstCPUTimes := readCPUTimes(servers)
 	var output []byte
-	var err, trafficErr error
+	var trafficErr error
 	sample.traffic, trafficErr = c.machine.measureTraffic(func() {
 		sample.startTime = time.Now()
 		output, err = command.CombinedOutput()
 		sample.wallTime = time.Since(sample.startTime)
 	})
+	if c.run.RepeatCount == 0 && command.ProcessState.ExitCode() == timeoutExitCode {
+		sample.label, sample.byteCount, err = label+interruptedSuffix, int64(sample.traffic.byteCount), nil
+	}
 	if err := cmp.Or(trafficErr, err); err != nil {
 		return sample, fmt.Errorf("%q: %w: %s", arguments, err, output[max(0, len(output)-maxOutputBytes):])
 	}
