@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxQueuedBytes bounds the prefetches that have not arrived. It is above 4 Gbit/s times the time of a distant piece.
-	maxQueuedBytes = 256 << 20
+	// maxQueuedBytes bounds the prefetches that have not arrived. At 4 Gbit/s it covers the slow start of a holder at 100 ms.
+	maxQueuedBytes = 512 << 20
 	// queueIdleTimeout ends the bulk read of the prefetches.
 	queueIdleTimeout = time.Second
 	// fileOverheadBytes is added to the length of each prefetch, to bound their number.

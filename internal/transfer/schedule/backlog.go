@@ -1,7 +1,9 @@
 package schedule
 
 import (
+	"iter"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -19,6 +21,8 @@ const (
 	maxGatherTime = 10 * time.Millisecond
 	// maxUnassignedCount bounds the running parts without a usable holder, whose jobs wait or search.
 	maxUnassignedCount = 64
+	// Beside other requests, a slow start takes up to finishTimeMargin times its prediction.
+	finishTimeMargin = 1.5
 )
 
 type partState int
@@ -37,6 +41,8 @@ type Part[T any] struct {
 	ByteCount int64
 
 	state partState
+	// position is the size of the parts that were added before.
+	position int64
 	// holders have not failed to deliver the part. batch is set in the state partBatched.
 	holders []*holder[T]
 	batch   *Batch[T]
@@ -56,6 +62,22 @@ func (l *partList[T]) peek() *Part[T] {
 	return (*l)[0]
 }
 
+// listWaitingParts yields the waiting parts of l from position on, and then the earlier ones, the nearest first.
+// Only requeued parts are out of order in l, and they are older than most others.
+func listWaitingParts[T any](l partList[T], position int64) iter.Seq[*Part[T]] {
+	start := sort.Search(len(l), func(index int) bool { return l[index].position >= position })
+	return func(yield func(*Part[T]) bool) {
+		for index := range l {
+			if index += start; index >= len(l) {
+				index = start - 1 - (index - len(l))
+			}
+			if l[index].state == partWaiting && !yield(l[index]) {
+				return
+			}
+		}
+	}
+}
+
 // holder is a server and the parts that it may be asked for.
 type holder[T any] struct {
 	mirror Mirror
@@ -70,8 +92,8 @@ type Backlog[T any] struct {
 	holders   []*holder[T]
 	byURL     map[string]*holder[T]
 	parts     partList[T]
-	// waitingBytes is the size of the waiting parts, and runningBytes that of the batches.
-	waitingBytes, runningBytes int64
+	// addedBytes is the size of all parts so far, waitingBytes that of the waiting ones, and runningBytes that of the batches.
+	addedBytes, waitingBytes, runningBytes int64
 	// assignedCount running batches have a holder, and unassignedCount have none.
 	waitingCount, assignedCount, unassignedCount int
 	gatherUntil                                  time.Time
@@ -104,6 +126,7 @@ func (b *Backlog[T]) Add(part *Part[T], mirrors []Mirror) {
 		known.parts, part.holders = append(known.parts, part), append(part.holders, known)
 	}
 	part.state, b.parts = partWaiting, append(b.parts, part)
+	part.position, b.addedBytes = b.addedBytes, b.addedBytes+part.ByteCount
 	b.countWaiting(part, 1)
 }
 
@@ -144,8 +167,9 @@ func (b *Backlog[T]) Take(now time.Time) *Batch[T] {
 	if isGathering && now.Before(b.gatherUntil) {
 		return nil
 	}
+	var position int64
 	if chosen == nil || (!s.bulk.isBelowShare(b.assignedCount) && !s.hasBulkRoom(now, chosen.server)) {
-		chosen = b.chooseHolder(now)
+		chosen, position = b.chooseHolder(now)
 	}
 	if chosen == nil {
 		return nil
@@ -153,7 +177,7 @@ func (b *Backlog[T]) Take(now time.Time) *Batch[T] {
 	if !isGathering {
 		b.gatherUntil = now.Add(maxGatherTime)
 	}
-	return b.newBatch(chosen, b.collectParts(now, chosen))
+	return b.newBatch(chosen, b.collectParts(now, chosen, position))
 }
 
 // countBatch adds change to the number of running batches of h, which may be nil.
@@ -176,7 +200,11 @@ func (b *Backlog[T]) isUsable(now time.Time, h *holder[T]) bool {
 func (b *Backlog[T]) predictFinishTime(now time.Time, h *holder[T], part *Part[T]) time.Duration {
 	byteCount := max(part.ByteCount, 2*minBatchBytes)
 	queueTime := h.server.predictRoundTrip()/2 + computeTransferTime(h.server.pendingBytes+byteCount, h.server.predictBulkRate(now))
-	return max(b.scheduler.predictBulkTime(now, h.server, byteCount), queueTime)
+	var windowBytes int64
+	if len(h.server.idle) > 0 {
+		windowBytes = b.scheduler.predictWindow(h.server)
+	}
+	return max(b.scheduler.predictBulkTime(now, h.server, byteCount, windowBytes), queueTime)
 }
 
 // findBestHolder returns the usable holder that would deliver part first, with or without room, or nil.
@@ -192,9 +220,10 @@ func (b *Backlog[T]) findBestHolder(now time.Time, part *Part[T]) (best *holder[
 	return best, bestTime
 }
 
-// chooseHolder returns the holder with room that would finish its next batch first, or nil. It must finish before the
-// faster holders would have emptied the backlog without it, unless it is the fastest one of its part.
-func (b *Backlog[T]) chooseHolder(now time.Time) (best *holder[T]) {
+// chooseHolder returns the holder with room that would finish its next batch first, or nil, and the position that the
+// faster holders will have reached by then. It must finish before they would have emptied the backlog without it, unless it is
+// the fastest one of its part.
+func (b *Backlog[T]) chooseHolder(now time.Time) (best *holder[T], position int64) {
 	s, bestTime := b.scheduler, never
 	for _, next := range b.holders {
 		part := next.parts.peek()
@@ -206,19 +235,20 @@ func (b *Backlog[T]) chooseHolder(now time.Time) (best *holder[T]) {
 		}
 	}
 	if best == nil {
-		return nil
+		return nil, 0
 	}
 	var fasterRate float64
 	part := best.parts.peek()
 	for _, other := range b.holders {
 		if other.server.runningCount > 0 && b.predictFinishTime(now, other, part) < bestTime {
-			fasterRate += min(other.server.reserved.rate, other.server.predictBulkRate(now))
+			fasterRate += other.server.predictBulkRate(now)
 		}
 	}
-	if _, fastestTime := b.findBestHolder(now, part); bestTime > max(computeTransferTime(b.waitingBytes, fasterRate), fastestTime) {
-		return nil
+	_, fastestTime := b.findBestHolder(now, part)
+	if bestTime > max(computeTransferTime(b.waitingBytes, finishTimeMargin*fasterRate), fastestTime) {
+		return nil, 0
 	}
-	return best
+	return best, part.position + int64(finishTimeMargin*max(fasterRate, s.bulk.predictRate(now))*(bestTime-fastestTime).Seconds())
 }
 
 // computeShare returns the size of a batch that leaves enough for the other holders.
@@ -226,12 +256,12 @@ func (b *Backlog[T]) computeShare() int64 {
 	return min((b.waitingBytes+b.runningBytes)/batchShareDivisor, PieceSize)
 }
 
-// collectParts returns the parts of the next batch of h, of which there is at least one.
-func (b *Backlog[T]) collectParts(now time.Time, h *holder[T]) (parts []*Part[T]) {
+// collectParts returns the parts of the next batch of h, of which there is at least one. They are those nearest to position.
+func (b *Backlog[T]) collectParts(now time.Time, h *holder[T], position int64) (parts []*Part[T]) {
 	limit := min(batchWindowFactor*b.scheduler.predictWindow(h.server), int64(h.server.predictBulkRate(now)*maxBatchTime.Seconds()), b.computeShare())
 	limit = max(limit, minBatchBytes)
-	for part := h.parts.peek(); part != nil && len(parts) < MaxBatchPartCount; part = h.parts.peek() {
-		if limit -= part.ByteCount; limit < 0 && len(parts) > 0 {
+	for part := range listWaitingParts(h.parts, position) {
+		if limit -= part.ByteCount; (limit < 0 && len(parts) > 0) || len(parts) == MaxBatchPartCount {
 			break
 		}
 		part.state, parts = partBatched, append(parts, part)

@@ -48,6 +48,54 @@ func TestDistantHolderGetsPiecesOnlyIfItEndsBeforeTheBacklog(t *testing.T) {
 	}
 }
 
+func TestDistantHolderLeavesTheNextPiecesToTheRegion(t *testing.T) {
+	f, mirrors := newNearAndFarFixture()
+	backlog := NewBacklog[int](f.Scheduler)
+	addPieces(backlog, 1000, mirrors)
+	attempts, batches := f.startBatches(backlog, mirrors)
+	if len(attempts[mirrors[1].URL]) == 0 {
+		t.Fatal("the distant holder has no request")
+	}
+	for _, batch := range batches {
+		isFar, pieceIndex := batch.holder.mirror.URL == mirrors[1].URL, batch.Parts[0].position/PieceSize
+		if isFar != (pieceIndex >= 100) {
+			t.Errorf("pieceIndex=%d has isFar=%v, expected the distant holder exactly for those that a reader needs after its slow start", pieceIndex, isFar)
+		}
+	}
+}
+
+func TestHolderAtAnUnknownDistanceGetsOneRequestUntilItsHandshake(t *testing.T) {
+	f, mirrors := newFixture(), append(newMirrors("near", 1), newMirrors("far", 1)...)
+	f.measure(testRoundTrip, mirrors[0])
+	f.link.capacity, f.bulk.peakRate, f.bulk.updatedAt = 200<<20, 200<<20, f.now
+	backlog := NewBacklog[int](f.Scheduler)
+	addPieces(backlog, 1000, mirrors)
+	attempts, _ := f.startBatches(backlog, mirrors)
+	if actual := len(attempts[mirrors[1].URL]); actual != 1 {
+		t.Fatalf("requestCount=%d before the handshake, expected 1", actual)
+	}
+	f.advance(90 * time.Millisecond)
+	attempts[mirrors[1].URL][0].RecordConnection(f.now, 0)
+	if attempts, _ = f.startBatches(backlog, mirrors); len(attempts[mirrors[1].URL]) < 10 {
+		t.Errorf("requestCount=%d after the handshake, expected at least 10", len(attempts[mirrors[1].URL]))
+	}
+}
+
+func TestPopularPieceUsesACacheOnlyIfOtherReadersCauseTheWait(t *testing.T) {
+	for wait, mayUseCache := range map[time.Duration]bool{minCachedWait: false, 4 * minCachedWait: true} {
+		f, mirrors := newNearAndFarFixture()
+		backlog := NewBacklog[int](f.Scheduler)
+		addPieces(backlog, 30, mirrors[:1])
+		_, batches := f.startBatches(backlog, mirrors[:1])
+		task := newPieceTask(PieceSize)
+		f.SetCopyCount(f.now, task.Object, 4)
+		batches[0].holder.server.load.Wait = wait
+		if batches[0].AssignTask(f.now, &task); (task.PreferredURL == "") != mayUseCache {
+			t.Errorf("wait=%v: preferredURL=%q, expected mayUseCache=%v", wait, task.PreferredURL, mayUseCache)
+		}
+	}
+}
+
 func TestSlowLinkBoundsTheRequestsOfABacklog(t *testing.T) {
 	f, mirrors := newFixture(), newMirrors("near", 7)
 	f.link.capacity = 100_000
@@ -107,11 +155,11 @@ func TestDistantRequestsLeaveRoomForTheRegion(t *testing.T) {
 }
 
 func TestFullLinkGetsNoFurtherConnection(t *testing.T) {
-	f, mirrors := newFixture(), newMirrors("near", 7)
+	f, mirrors := newFixture(), newMirrors("near", 14)
 	f.measure(testRoundTrip, mirrors...)
 	backlog := NewBacklog[int](f.Scheduler)
 	addPieces(backlog, 10_000, mirrors)
-	f.link.capacity, f.bulk.peakRate, f.bulk.updatedAt = 100<<20, 100<<20, f.now
+	f.link.capacity, f.bulk.peakRate, f.bulk.updatedAt = 260<<20, 260<<20, f.now
 	attempts, _ := f.startBatches(backlog, mirrors)
 	f.advance(3 * testRoundTrip)
 	for _, mirror := range mirrors {
@@ -132,7 +180,7 @@ func TestFullLinkGetsNoFurtherConnection(t *testing.T) {
 func TestLastSmallPartDoesNotWaitForRunningRequests(t *testing.T) {
 	f, mirrors := newNearAndFarFixture()
 	backlog := NewBacklog[int](f.Scheduler)
-	addPieces(backlog, 4, mirrors)
+	addPieces(backlog, 2, mirrors)
 	f.startBatches(backlog, mirrors)
 	backlog.Add(&Part[int]{ByteCount: 100}, mirrors)
 	for _, expected := range []int{0, 1} {

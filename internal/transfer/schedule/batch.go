@@ -52,10 +52,16 @@ func (b *Batch[T]) AssignTask(now time.Time, task *Task) {
 	if len(b.Parts) > 1 {
 		task.hasParts, task.ByteCount, task.Waits = true, b.byteCount, false
 		task.Read = &Read{ByteCount: task.Read.ByteCount, FirstPieceIndex: task.PieceIndex, hasBegun: task.Read.hasBegun}
-	} else if b.holder.server.load.Wait >= minCachedWait && b.backlog.scheduler.findCopyCount(now, task.Object) > 0 {
+	} else if computeForeignWait(now, b.holder.server) >= minCachedWait && b.backlog.scheduler.findCopyCount(now, task.Object) > 0 {
 		return // The job chooses between the holders and the caches.
 	}
 	task.PreferredURL = b.holder.mirror.URL
+}
+
+// computeForeignWait returns the part of the wait at source that this reader's own backlogs do not explain. A cache
+// would fetch from the same holder, so it cannot relieve the rest.
+func computeForeignWait(now time.Time, source *server) time.Duration {
+	return source.load.Wait - computeTransferTime(source.reserved.byteCount, source.predictBulkRate(now))
 }
 
 // Close is called once, after the job has ended. The parts of a batch of several that are left wait again.

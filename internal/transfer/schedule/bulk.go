@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// Each request of a [Backlog] reserves a rate: its bytes over the time that it would take alone. The reservations may
-// exceed a server's rate by serverRateGain, and the measured rate of the link by linkRateGain. So distant servers and
-// new connections get as many requests as their round trips need. See journal/bulk-downloads.md.
+// Each request of a [Backlog] reserves a rate: its bytes over the time that it would take alone, after slow start. The
+// reservations may exceed a server's rate by serverRateGain, and the measured rate of the link by linkRateGain. So distant
+// servers get as many requests as their round trips need. See journal/bulk-downloads.md.
 const (
 	serverRateGain = 1.5
 	linkRateGain   = 3
@@ -23,7 +23,7 @@ const (
 	// A late response leaves the link's limits if it has less than 1/stalledRateDivisor of its reserved rate.
 	stalledRateDivisor = 16
 	// initialBulkRate, in bytes a second, is assumed of a link that carries no request of a backlog.
-	initialBulkRate = 48 << 20
+	initialBulkRate = 128 << 20
 )
 
 const (
@@ -127,31 +127,34 @@ func (s *server) predictBulkRate(now time.Time) float64 {
 	return max(s.computeStatedRate(now), s.predictRate(now))
 }
 
-// hasBulkRoom reports whether source and the link have room for a further request.
+// hasBulkRoom reports whether source and the link have room for a further request. A server at an unknown distance
+// gets one, whose handshake measures that: it may be too far to deliver more before the backlog ends.
 func (s *Scheduler) hasBulkRoom(now time.Time, source *server) bool {
 	hasConnection := len(source.idle) > 0 || !s.bulk.isFull() || s.bulk.all.requestCount < minConnectionCount
 	hasRate := source.runningCount < maxIdleCount && source.reserved.rate < serverRateGain*source.predictBulkRate(now)
-	return (source.runningCount == 0 || (hasConnection && hasRate)) && s.hasLinkRoom(now, source)
+	return (source.runningCount == 0 || (hasConnection && hasRate && source.region.roundTrip > 0)) && s.hasLinkRoom(now, source)
 }
 
-// predictBulkTime returns the time that a request for byteCount takes if source has no other.
-func (s *Scheduler) predictBulkTime(now time.Time, source *server, byteCount int64) time.Duration {
+// predictBulkTime returns the time that a request for byteCount takes if source has no other. It uses an open
+// connection with windowBytes or, if that is 0, a new one.
+func (s *Scheduler) predictBulkTime(now time.Time, source *server, byteCount, windowBytes int64) time.Duration {
 	// The measured round trip includes the queue that these requests cause, and would admit more of them.
 	unloaded := server{url: source.url, region: source.region, roundTrip: cmp.Or(source.baseRoundTrip, source.roundTrip)}
 	total := dispatchDelay + unloaded.predictRoundTrip()
-	if len(source.idle) == 0 {
-		total += unloaded.predictSetupTime()
+	if windowBytes == 0 {
+		total, windowBytes = total+unloaded.predictSetupTime(), s.initialWindowBytes
 	}
-	return total + max(unloaded.predictSlowStart(byteCount, s.predictWindow(source)), computeTransferTime(byteCount, source.predictBulkRate(now)))
+	return total + max(unloaded.predictSlowStart(byteCount, windowBytes), computeTransferTime(byteCount, source.predictBulkRate(now)))
 }
 
-// reserveRate is called before the attempt takes its connection.
+// reserveRate ignores the set-up and the slow start. With their low rate, so many connections would open that their
+// windows later overflow the link's buffer.
 func (a *Attempt) reserveRate(now time.Time) {
 	s, byteCount := a.job.scheduler, a.pendingBytes
 	if a.needsConnection {
 		byteCount = max(byteCount, newConnectionBytes)
 	}
-	rate := float64(byteCount) / s.predictBulkTime(now, a.server, byteCount).Seconds()
+	rate := float64(byteCount) / s.predictBulkTime(now, a.server, byteCount, max(a.windowBytes, byteCount)).Seconds()
 	a.bulk = bulkAttempt{reservation{rate, a.pendingBytes, 1}, []*reservation{&s.bulk.all}}
 	if s.isNear(a.server) {
 		a.bulk.totals = append(a.bulk.totals, &s.bulk.near)
