@@ -42,6 +42,7 @@ The block merger takes an iterator and a callback, so one function updates both 
 
 In one local run at a load average of 13 to 55, the first request after a restart took 159 to 174 ms for the sitemap, 164 to 194 ms for a word and 221 to 297 ms for the slowest pattern, three times each.
 The same process took 5.9 s without the files. A save took 1 ms without a change, 0.6 s after a publication, and 6.2 s the first time.
+With 20 million generated paths and no ledger, the file had 569 MB, a save took 36 s the first time and 2 s afterwards, and the process stayed within 44 MB (one run).
 
 **Cost.** Every mirror now reads each description and README once in its life: 1,000 in a save, so 10,000 new data sets take about four hours, and 600 mirrors make about 800 reads a second meanwhile (calculated).
 A mirror that is never searched pays that too. Saves write at most 128 KiB/s on average, and none starts in the first 10 minutes.

@@ -30,6 +30,23 @@ These are the fixers' results, and were not run again.
 
 `known/restored-founder-confirms-lost-save` passes only because it isolates the founder for less than 30 s.
 
+## Scripts that predate format 4
+
+One script still showed its bug and nine failed their set-up. A model adapted a copy of each, and ran it once; one needed a second adaptation. None hides a new bug.
+
+| Script | Why it failed | The adapted copy |
+|---|---|---|
+| `backup-behind-archive-file` | It empties `anchor`, which `recover` has replaced | Reads and saves after `recover`, which `/readyz` names |
+| `s3-zarr-fills-retired-chunk` | `retire` refuses part of a Zarr store | Shows the stated limit of s3fs, with `--allow-partial-zarr` |
+| `python-cache-keeps-truncated-download` | The content cache had the second download | An error, and then all rows |
+| `vote-claims-block-catch-up` | The 17th claim is refused | The emptied server catches up |
+| `sole-voter-404-before-its-commit` | It expects one URL for each operator, and a `publish` that returns within 10 s | 200 from the full voter |
+| `isolated-voter-404-for-signed-epoch` | `publish` does not return while one of three voters is cut off | 503 from that voter |
+| `retired-version-never-deleted` | This program changes no file in format 1 | Deleted, after a retirement by 29ef398 |
+| `drain-ignores-quorum` | `drain` refuses | Saving continues after its advice |
+| `refusing-holders-block-repair` | It expects 7 holders, and repair has made 9 | Readable, and repaired again |
+| `routing-hints-exhaust-memory` | The gateway answers listings from its cache | 20 MiB of growth after 60 answers |
+
 ## Open, without a test
 
 | Bug or limit | Why it has none |
