@@ -32,7 +32,7 @@ func newSiteClient(archiveID signing.Hash, options model.Options) (*sitecache.Cl
 		return nil, fmt.Errorf("%w: %s: %w", model.ErrInvalidArgument, model.SiteCacheVariable, err)
 	}
 	transport := newHTTPClient(options, nil).Transport.(*http.Transport)
-	return sitecache.New(sitecache.Config{URL: url, ArchiveID: archiveID, Transport: transport, OnError: options.OnSiteCacheError}), nil
+	return sitecache.New(sitecache.Config{URL: url, ArchiveID: archiveID, Transport: transport, StateDirectory: options.StateDirectory, OnError: options.OnSiteCacheError}), nil
 }
 
 // askSite returns the site cache's answer to pending, or nil. The site cache adds only pages under a root that the client

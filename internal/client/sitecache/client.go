@@ -39,6 +39,8 @@ type Config struct {
 	URL       string
 	ArchiveID signing.Hash
 	Transport *http.Transport
+	// StateDirectory, if not empty, is shared with the user's other processes.
+	StateDirectory string
 	// OnError, if set, is called with the first failure since the last success.
 	OnError func(error)
 }
@@ -48,6 +50,7 @@ type Client struct {
 	config Config
 	// readAheadSlots bounds the pieces in memory beyond the first of each read.
 	readAheadSlots *semaphore.Weighted
+	outage         *outageMarker
 	// retryAt is nil while the gateway works.
 	retryAt atomic.Pointer[time.Time]
 	// mutex guards failureCount and the changes of retryAt.
@@ -63,7 +66,10 @@ type Client struct {
 // New returns a Client, which owns config.Transport.
 func New(config Config) *Client {
 	config.Transport.MaxIdleConns, config.Transport.MaxIdleConnsPerHost = 0, 2*maxRequestCount
-	return &Client{config: config, readAheadSlots: semaphore.NewWeighted(maxWindowCount), healthSlot: make(chan struct{}, 1)}
+	return &Client{
+		config: config, readAheadSlots: semaphore.NewWeighted(maxWindowCount), healthSlot: make(chan struct{}, 1),
+		outage: newOutageMarker(config.StateDirectory, config.URL),
+	}
 }
 
 // URL returns that of the gateway.
@@ -140,13 +146,20 @@ type exchange struct {
 func (c *Client) sendRequest(ctx context.Context, e exchange) error {
 	lostTime, err := c.sendOnce(ctx, e)
 	_, isNetworkError := errors.AsType[net.Error](err)
-	if isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		for deadline := time.Now().Add(restartTimeout); c.retryAt.Load() == nil && time.Now().Before(deadline) && wakeup.Sleep(ctx, restartPollInterval) == nil; {
+	if isLost := isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF); isLost && !c.outage.isSet() {
+		for deadline := time.Now().Add(restartTimeout); c.retryAt.Load() == nil && wakeup.Sleep(ctx, restartPollInterval) == nil; {
 			if c.checkHealth(restartPollInterval) {
 				lostTime, err = c.sendOnce(ctx, e)
 				break
 			}
+			if !time.Now().Before(deadline) {
+				c.outage.set()
+				break
+			}
 		}
+	}
+	if err == nil {
+		c.outage.clear()
 	}
 	if ctx.Err() == nil {
 		c.recordResult(err, lostTime)

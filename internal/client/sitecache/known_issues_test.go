@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,9 +13,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
-func newDialingClient(dial func() (net.Conn, error)) *Client {
+func newDialingClient(stateDirectory string, dial func() (net.Conn, error)) *Client {
 	dialContext := func(context.Context, string, string) (net.Conn, error) { return dial() }
-	return New(Config{URL: "http://cache.invalid", Transport: &http.Transport{DialContext: dialContext, DisableKeepAlives: true}})
+	return New(Config{URL: "http://cache.invalid", StateDirectory: stateDirectory, Transport: &http.Transport{DialContext: dialContext, DisableKeepAlives: true}})
 }
 
 // answerSlowly answers a health check at once, and any other request just before stallTimeout.
@@ -34,7 +33,7 @@ func answerSlowly(connection net.Conn) {
 
 func TestKnownIssueSlowSiteCacheKeepsItsClients(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		site := newDialingClient(func() (net.Conn, error) {
+		site := newDialingClient("", func() (net.Conn, error) {
 			clientEnd, serverEnd := net.Pipe()
 			go answerSlowly(serverEnd)
 			return clientEnd, nil
@@ -44,20 +43,5 @@ func TestKnownIssueSlowSiteCacheKeepsItsClients(t *testing.T) {
 			_, _ = site.SendQuery(t.Context(), []byte{0}, 1) // After an error the caller asks a mirror.
 		}
 		knownissue.ExpectFailure(t, !site.IsUsable(), "the site cache is still in use after 20 queries took duration=%v", time.Since(startedAt))
-	})
-}
-
-func TestKnownIssueStoppedSiteCacheDelaysEachNewClient(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var duration time.Duration
-		for range 10 {
-			site := newDialingClient(func() (net.Conn, error) { return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED} })
-			startedAt := time.Now()
-			if _, err := site.SendQuery(t.Context(), []byte{0}, 1); err == nil {
-				t.Fatal("SendQuery = nil, expected a refused connection")
-			}
-			duration = time.Since(startedAt)
-		}
-		knownissue.ExpectFailure(t, duration < time.Second, "the tenth client still waits for duration=%v", duration)
 	})
 }
