@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +16,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
-// claimPollInterval is the delay between two checks of a block that another process is fetching.
-const claimPollInterval = 2 * time.Millisecond
+const (
+	// claimPollInterval is the delay between two checks of a block that another process is fetching.
+	claimPollInterval = 2 * time.Millisecond
+	// A stream stays within what the link delivers in maxStreamTime. More would only delay the reads.
+	maxStreamTime = 2 * time.Second
+)
 
 // fetch is the download of adjacent blocks of one piece into the cache.
 type fetch struct {
@@ -27,6 +32,9 @@ type fetch struct {
 	// err is set before done is closed, if another attempt would probably fail too.
 	done chan struct{}
 	err  error
+	// earlierBytes is the fetcher's finishedBytes at startedAt.
+	startedAt    time.Time
+	earlierBytes int64
 }
 
 func (f *fetch) getRange() model.Range {
@@ -42,7 +50,10 @@ type fetcher struct {
 	mutex   sync.Mutex
 	running map[blockcache.Key][]*fetch
 	// isRenewing is set while renewClaims runs.
-	isRenewing bool
+	isRenewing    bool
+	finishedBytes int64
+	// maxStreamBytes bounds how far a stream fetches ahead. It is 0 until a fetch has ended.
+	maxStreamBytes atomic.Int64
 }
 
 func newFetcher(source Source, claims blockcache.Claims) *fetcher {
@@ -72,7 +83,8 @@ func (f *fetcher) startFetches(file model.File, piece blockcache.Key, mask uint6
 	f.claims.Release(piece, acquired&^mask)
 	for mask != 0 {
 		rest := mask & (mask + mask&-mask) // This clears the lowest run of bits.
-		started, mask = append(started, &fetch{file: file, piece: piece, mask: mask &^ rest, done: make(chan struct{})}), rest
+		next := &fetch{file: file, piece: piece, mask: mask &^ rest, done: make(chan struct{}), startedAt: time.Now(), earlierBytes: f.finishedBytes}
+		started, mask = append(started, next), rest
 	}
 	if len(started) > 0 {
 		f.running[piece] = append(f.running[piece], started...)
@@ -108,6 +120,9 @@ func (f *fetcher) finishFetch(finished *fetch) {
 	} else {
 		delete(f.running, finished.piece)
 	}
+	f.finishedBytes += finished.getRange().Length + fileOverheadBytes
+	rate := float64(f.finishedBytes-finished.earlierBytes) / max(time.Since(finished.startedAt), time.Millisecond).Seconds()
+	f.maxStreamBytes.Store(int64(rate * maxStreamTime.Seconds()))
 	close(finished.done)
 }
 

@@ -36,6 +36,19 @@ func (s *simulation) readFile(index int) {
 	s.readRange(index, content.Span{Length: s.holders.files[index].Size})
 }
 
+func (s *simulation) readFirstFiles(fileCount int64, workerCount int) {
+	var workers sync.WaitGroup
+	var nextIndex atomic.Int64
+	for range workerCount {
+		workers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < fileCount; index = nextIndex.Add(1) - 1 {
+				s.readFile(int(index))
+			}
+		})
+	}
+	workers.Wait()
+}
+
 // simulate returns the round trips that read took, and the bytes fetched for each byte read.
 func simulate(t *testing.T, fileCount int, size int64, read func(*simulation)) (roundTripCount int, fetchRatio float64) {
 	synctest.Test(t, func(t *testing.T) {
@@ -70,17 +83,16 @@ func TestPrefetchFollowsSequentialReadsAndNoOthers(t *testing.T) {
 			}
 		}, 15, 1},
 		"files by concurrent workers": {fileCount, fileBytes, func(s *simulation) {
-			var workers sync.WaitGroup
-			var nextIndex atomic.Int64
-			for range 16 {
-				workers.Go(func() {
-					for index := nextIndex.Add(1) - 1; index < fileCount; index = nextIndex.Add(1) - 1 {
-						s.readFile(int(index))
-					}
-				})
-			}
-			workers.Wait()
+			s.readFirstFiles(fileCount, 16)
 		}, 15, 1},
+		"some files on a link of 1 Mbit/s, which needs 208 round trips for them": {fileCount, 65_000, func(s *simulation) {
+			s.holders.linkRate = 125_000
+			s.readFirstFiles(40, 8)
+		}, 230, 1.15},
+		"files in order on a link of 10 Mbit/s, which needs 80 round trips for them": {fileCount, fileBytes, func(s *simulation) {
+			s.holders.linkRate = 1_250_000
+			s.readFirstFiles(fileCount, 1)
+		}, 90, 1},
 		"files in the order of their listings, with a pause": {fileCount, fileBytes, func(s *simulation) {
 			directories := rand.New(rand.NewPCG(3, 4)).Perm(fileCount / 20)
 			for _, directory := range directories {

@@ -28,6 +28,9 @@ type distantSource struct {
 	files        []model.File
 	roundTrip    time.Duration
 	fetchedBytes atomic.Int64
+	// linkRate, if not 0, is the bytes a second that all reads share equally. linkTurn admits one block at a time.
+	linkRate int64
+	linkTurn chan struct{}
 	// failsInBulk makes every request of ReadFiles fail. endsInBulk makes it return before it has received one.
 	failsInBulk, endsInBulk bool
 	// damagedOffset, if not 0, is the start of a block that no read passes.
@@ -37,7 +40,7 @@ type distantSource struct {
 }
 
 func newDistantSource(t *testing.T, fileCount int, size int64) *distantSource {
-	s := &distantSource{t: t, ctx: t.Context(), roundTrip: simulatedRoundTrip}
+	s := &distantSource{t: t, ctx: t.Context(), roundTrip: simulatedRoundTrip, linkTurn: make(chan struct{}, 1)}
 	for index := range fileCount {
 		s.files = append(s.files, model.File{Path: fmt.Sprintf("%03d/%05d", index/20, index), BLAKE3: content.ID{byte(index), byte(index >> 8), 1}, Size: size})
 	}
@@ -69,6 +72,11 @@ func (s *distantSource) ReadRange(ctx context.Context, file model.File, selected
 	case <-time.After(s.roundTrip):
 	case <-ctx.Done():
 		return 0, ctx.Err()
+	}
+	for offset := int64(0); s.linkRate > 0 && offset < selected.Length; offset += blockBytes {
+		s.linkTurn <- struct{}{}
+		time.Sleep(time.Second * time.Duration(min(blockBytes, selected.Length-offset)) / time.Duration(s.linkRate))
+		<-s.linkTurn
 	}
 	if s.damagedOffset != 0 && selected.Offset <= s.damagedOffset && s.damagedOffset < selected.Offset+selected.Length {
 		selected.Length, err = s.damagedOffset-selected.Offset, model.ErrVerification

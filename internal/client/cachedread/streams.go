@@ -168,7 +168,12 @@ func (t *streamTracker) visitFile(s *stream, file model.File, waitForRead func()
 	if expected == nil {
 		return false
 	}
-	for maxAheadBytes := t.queue.getMaxAheadBytes(); ; {
+	isCached := t.queue.cache.FindMissing(computeMask(file, content.Span{Length: min(length, pieceBytes)})) == 0
+	for {
+		maxAheadBytes := t.queue.getMaxAheadBytes()
+		if !isCached { // Passing a cached file loads only the manifest.
+			maxAheadBytes = min(maxAheadBytes, t.queue.fetcher.maxStreamBytes.Load())
+		}
 		t.mutex.Lock()
 		cost, isRead := length+fileOverheadBytes, expected.isRead
 		isAffordable := cost <= s.credit && expected.position-s.readPosition <= min(wholeFileFactor*s.recent.addBytes(0), maxAheadBytes)
