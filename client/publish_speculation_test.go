@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,4 +55,31 @@ func TestFalseDirectoryOfTheFirstServerDoesNotHideTheHolders(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkRead(t, reader, "copy", []byte(storedText))
+}
+
+func TestUploadWaitsForADirectoryThatListsAQuorum(t *testing.T) {
+	t.Parallel()
+	mesh, reader, publisher := startWritableMesh(t, certifyChange)
+	// The first directories are those of servers that have just started.
+	const shortAnswerCount = 12
+	var answerCount, earlyUploadCount atomic.Int64
+	shorten := rewriteAnswer(func(answer *protocol.Answer) {
+		if len(answer.Directory) > 0 && answerCount.Add(1) <= shortAnswerCount {
+			answer.Directory = answer.Directory[:2]
+		}
+	})
+	for _, server := range mesh.Servers {
+		serveWritable := server.GetFault()
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == protocol.UploadRoute && answerCount.Load() <= shortAnswerCount {
+				earlyUploadCount.Add(1)
+			}
+			shorten(writer, request, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { serveWritable(writer, request, honest) }))
+		})
+	}
+	_, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("new/copy", storedText)}, client.PublishOptions{Directory: "new"})
+	if err != nil || earlyUploadCount.Load() > 0 {
+		t.Fatalf("Publish = %v after earlyUploadCount=%d, expected success after 0", err, earlyUploadCount.Load())
+	}
+	checkRead(t, reader, "new/copy", []byte(storedText))
 }
