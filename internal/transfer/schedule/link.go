@@ -27,15 +27,6 @@ const (
 	maxQueueDelay        = 2 * time.Second
 )
 
-// These switches are 0, which is off. They shorten the queue of a full link a little, and cost a delayed reader goodput.
-// See journal/admission-window.md.
-const (
-	// baseShrinkDelay is the shared delay from which baseWindowBytes shrinks in proportion. It was 40 ms, with a windowTime of 50 ms.
-	baseShrinkDelay time.Duration = 0
-	// largeShrinkDelay is that from which the whole window of large reads does. It was 80 and 150 ms.
-	largeShrinkDelay time.Duration = 0
-)
-
 // link measures the reader's own link from the bytes of all responses, complete or not.
 type link struct {
 	// capacity is the highest recent rate, in bytes a second.
@@ -145,9 +136,6 @@ func (l *link) computeWindow(now time.Time) int64 {
 	windowBytes := l.capacity * maxBacklogTime.Seconds()
 	if !l.isMeasured || isCongested(l) {
 		windowBytes = min(windowBytes, baseWindowBytes)
-		if baseShrinkDelay > 0 && l.delay.isCongested() {
-			windowBytes = min(windowBytes, baseWindowBytes*baseShrinkDelay.Seconds()/l.delay.value.Seconds())
-		}
 	}
 	return int64(min(max(windowBytes, l.recentBytes*computeDecay(now.Sub(l.updatedAt)), minShareBytes), maxWindowBytes))
 }

@@ -59,11 +59,7 @@ func (s *Scheduler) admitJobs(now time.Time, current *Job) {
 	for q := &s.queue; len(q.waiting) > 0; {
 		next := q.waiting[0]
 		share := max(next.task.ByteCount, minShareBytes)
-		windowBytes := s.link.computeWindow(now)
-		if largeShrinkDelay > 0 && !isSmall(next) && s.link.delay.value > largeShrinkDelay {
-			windowBytes = max(int64(float64(windowBytes)*largeShrinkDelay.Seconds()/s.link.delay.value.Seconds()), 1)
-		}
-		if next.isCheck = s.link.check.tryStart(now, next); !next.isCheck && !q.hasRoom(now, next, windowBytes) {
+		if next.isCheck = s.link.check.tryStart(now, next); !next.isCheck && !q.hasRoom(now, next, s.link.computeWindow(now)) {
 			return
 		}
 		pacingRate := max(burstBytes/burstTime.Seconds(), 2*s.link.recentBytes/windowTime.Seconds())
