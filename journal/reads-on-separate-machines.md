@@ -82,3 +82,25 @@ The servers do the same work in both cases, and the number of clients is the sam
 
 With 40, the starved readers were still idle for 18 to 34% of the time, while their small reads waited 4.7 s in the admission window. That part is the client's fault.
 With 80, three quarters of the slowest 1% were files above 4 MiB. They spent 300 of 660 ms in the window, and 127 on pieces from another region.
+
+## The new window on starved readers
+
+The same size on other machines, with 40 readers, 35 s a run, and the two commits alternating. Every server restarted between runs. No answer was wrong.
+2c4ae7fb has the window that follows goodput, the suspects and the split distant pieces, so this does not measure one change alone.
+
+| Seed | Commit | Readers' stolen time | Warm | Up to 256 KiB: p99 | Without starved readers: p99 | Failed | Plain p99 | Repairs |
+|---|---|---|---|---|---|---|---|---|
+| 10201 | b01715cf | 14% | 42; 1,481 | | 505 | 0 | 2,086 | 216 |
+| | 2c4ae7fb | 26% | 60; 2,138 | | 519 | 6 | 5,809 | 0 |
+| 10202 | b01715cf | 22% | 54; 2,988 | 2,103 | 610 | 0 | 4,105 | 3 |
+| | 2c4ae7fb | 23% | 53; 2,602 | 1,251 | 470 | 9 | 7,794 | 0 |
+| 10203 | b01715cf | 22% | 46; 2,405 | 1,777 | 425 | 1 | 2,964 | 0 |
+| | 2c4ae7fb | 20% | 43; 1,441 | 658 | 477 | 0 | 2,784 | 0 |
+| | The peer, 30 s | 21% | 162; 1,442 | 677 | 1,377 | 0 | 1,999 | |
+
+Small reads no longer wait in the window, and the two pairs with equal stolen time have a lower p99. But 15 reads failed, against 1, and plain readers on the same machines became slower.
+The larger window moves the queue from the client into the machine.
+
+A starved machine obtained about one core in all: 5 to 7% of its four in user time, and 15 to 22% in the kernel. That is close to what 140 MB/s costs.
+The peer's readers use 2 to 3% in user time and receive 4% fewer bytes, and those with 54 and 60% of stolen time were hardly slower than the rest.
+So no window gives 500 ms on such a machine. It needs less CPU time for each byte, or fewer bytes.
