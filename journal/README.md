@@ -143,7 +143,8 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 | [paced-requests](paced-requests.md) | Paced requests, yielding reads and slow start | Current |
 | [read-tail](read-tail.md) | The slowest 1% of reads | Current |
 | [hedging-on-stalling-machines](hedging-on-stalling-machines.md) | Hedging among 600 servers that stall | Current |
-| [congested-reader](congested-reader.md) | A reader whose own machine is the bottleneck | Current |
+| [congested-reader](congested-reader.md) | A reader whose own machine is the bottleneck | Current, except for the window and slow holders |
+| [admission-window](admission-window.md) | A window that follows goodput, and the check of a reader's congestion | Current |
 | [receive-window](receive-window.md) | The receive window | Current |
 | [relayed-lookups](relayed-lookups.md) | A near server that relays, against one that names sources | Current, except for the choice of the server: see [shard-hints](shard-hints.md) |
 | [shard-hints](shard-hints.md) | Sending a lookup to a holder | Current |

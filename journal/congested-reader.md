@@ -60,7 +60,7 @@ Three cases remain:
 - Holders that also delay their headers by 50 ms. Three at 300 KB/s kept 256 KiB reads at 942 ms instead of 98, for the minute that a shared delay lasts. Four at 20 KB/s gave a median of 22 s, against 98 ms at 242c180e.
 - Cheats that alternate timely and late bodies count each time. That was not run.
 
-No count of servers can tell these from a full link. An occasional request to a holder that has not been late could. It was not built.
+No count of servers can tell these from a full link. An occasional request to a holder that has not been late could. [It was built later](admission-window.md#slow-holders).
 
 ## Limits
 

@@ -48,7 +48,7 @@ The client had its own network namespace, behind `tc qdisc add ... tbf rate 1mbi
 
 The gateway has become slower on such a link, and receives about twice the payload. The first guess was the scheduler, and it was wrong. With four runs each, it took 35 to 44 s without second connections,
 37 to 42 without the shared delay, 31 to 42 without overdrafts, 38 to 43 without relays and 37 to 39 without paid hedges.
-Its cache ends with 0.2 to 0.6 MB of files that nobody read, so the read-ahead into the next directory, with its manifest pages, is the probable cause. That was not isolated, and has no test.
+Its cache ends with 0.2 to 0.6 MB of files that nobody read, so the read-ahead into the next directory, with its manifest pages, is the probable cause. [That was confirmed and fixed later](admission-window.md#the-gateway-at-1-mbits).
 
 With `ulimit -n 256`, `get -r` of 6,041 files and 3,000 reads through a gateway, 60 at once, all succeeded, with 14 servers and with one. The gateway then had 18 or 19 descriptors.
 A region with hundreds of caches was not run. By review, early connections stay within the pool's idle limit.

@@ -31,7 +31,7 @@ func (i linkImpairment) computeAddedDelay(now time.Duration) time.Duration {
 }
 
 // retransmitIfDropped reports whether the reader's buffer is full, and then calls retransmit when the packet arrives again.
-func (q *readRequest) retransmitIfDropped(retransmit func()) bool {
+func retransmitIfDropped(q *readRequest, retransmit func()) bool {
 	r, w := q.job.reader, q.job.reader.world
 	if r.bufferTime == 0 || r.linkBusyUntil-w.now <= r.bufferTime {
 		return false

@@ -341,7 +341,7 @@ func (q *readRequest) sendToReader(action func()) {
 	r := q.job.reader
 	var arrive func()
 	arrive = func() {
-		if !q.retransmitIfDropped(arrive) {
+		if !retransmitIfDropped(q, arrive) {
 			r.world.runOnMachine(r.readerLink, max(r.linkBusyUntil-r.world.now, 0), action)
 		}
 	}
@@ -362,7 +362,7 @@ func (q *readRequest) enterReaderLink(byteCount int64) {
 		defer q.enterReaderLink(byteCount - packetBytes)
 		byteCount = packetBytes
 	}
-	if q.retransmitIfDropped(func() { q.enterReaderLink(byteCount) }) {
+	if retransmitIfDropped(q, func() { q.enterReaderLink(byteCount) }) {
 		return
 	}
 	r.linkBusyUntil = r.stalls.findRunTime(max(r.linkBusyUntil, w.now)) + computeLinkTime(byteCount, r.linkRate)

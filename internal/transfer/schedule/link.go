@@ -17,7 +17,7 @@ const (
 	minStreamBytes = 1 << 10
 	// The admission window is what the link can carry in maxBacklogTime, up to maxWindowBytes. While the reader is congested, it is the
 	// bytes received in the last windowTime, and at least baseWindowBytes. So it grows as long as a request takes less than windowTime,
-	// whatever delays it, and a full link has no longer queue.
+	// whatever delays it, and that time bounds the queue of a full link. See journal/admission-window.md.
 	maxBacklogTime  = 2 * time.Second
 	windowTime      = 500 * time.Millisecond
 	baseWindowBytes = 8 * PieceSize

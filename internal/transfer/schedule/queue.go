@@ -59,14 +59,14 @@ func (s *Scheduler) admitJobs(now time.Time, current *Job) {
 	for q := &s.queue; len(q.waiting) > 0; {
 		next := q.waiting[0]
 		share := max(next.task.ByteCount, minShareBytes)
-		if next.isCheck = s.link.check.tryStart(now, next); !next.isCheck && !q.hasRoom(now, next, s.link.computeWindow(now)) {
+		if next.isCheck = s.link.check.tryStart(now, next); !next.isCheck && !hasRoom(now, q, next, s.link.computeWindow(now)) {
 			return
 		}
 		pacingRate := max(burstBytes/burstTime.Seconds(), 2*s.link.recentBytes/windowTime.Seconds())
 		q.pacedUntil = maxTime(q.pacedUntil, now).Add(computeTransferTime(share, pacingRate))
 		q.servedBytes += share / int64(len(q.waiting))
 		heap.Pop(&q.waiting)
-		q.addShare(next, share)
+		addShare(next, share)
 		next.admittedAt, next.progressAt = now, now
 		if next != current {
 			next.task.Wake()
@@ -74,7 +74,7 @@ func (s *Scheduler) admitJobs(now time.Time, current *Job) {
 	}
 }
 
-func (q *queue) hasRoom(now time.Time, job *Job, windowBytes int64) bool {
+func hasRoom(now time.Time, q *queue, job *Job, windowBytes int64) bool {
 	if isSmall(job) {
 		return q.smallBytes < windowBytes
 	}
@@ -82,14 +82,15 @@ func (q *queue) hasRoom(now time.Time, job *Job, windowBytes int64) bool {
 }
 
 // computePacingWake returns wakeAt, or the earlier time at which the pacing admits half of a burst.
-func (q *queue) computePacingWake(now, wakeAt time.Time) time.Time {
+func computePacingWake(now, wakeAt time.Time, q *queue) time.Time {
 	if resumeAt := q.pacedUntil.Add(-burstTime / 2); resumeAt.After(now) {
 		return minTime(wakeAt, resumeAt)
 	}
 	return wakeAt
 }
 
-func (q *queue) addShare(job *Job, byteCount int64) {
+func addShare(job *Job, byteCount int64) {
+	q := &job.scheduler.queue
 	job.windowShare += byteCount
 	q.admittedBytes += byteCount
 	if isSmall(job) {
@@ -99,7 +100,7 @@ func (q *queue) addShare(job *Job, byteCount int64) {
 
 // releaseWindow returns up to byteCount of the share of job.
 func (s *Scheduler) releaseWindow(now time.Time, job *Job, byteCount int64) {
-	s.queue.addShare(job, -min(byteCount, job.windowShare))
+	addShare(job, -min(byteCount, job.windowShare))
 	s.admitJobs(now, nil)
 }
 
@@ -111,7 +112,7 @@ func (j *Job) expireShare(now time.Time, step *Step) {
 	if isStalled || isRefused || (len(j.running) > 0 && j.running[0].isProvenSlow) {
 		s.releaseWindow(now, j, j.windowShare)
 	}
-	step.WakeAt = s.queue.computePacingWake(now, step.WakeAt)
+	step.WakeAt = computePacingWake(now, step.WakeAt, &s.queue)
 }
 
 func (j *Job) isQueued() bool { return j.queueIndex >= 0 }
@@ -127,7 +128,7 @@ func (j *Job) pollQueued(now time.Time) Step {
 		return Step{State: Exhausted}
 	}
 	if j.queueIndex == 0 {
-		wakeAt = j.scheduler.queue.computePacingWake(now, wakeAt)
+		wakeAt = computePacingWake(now, wakeAt, &j.scheduler.queue)
 	}
 	return Step{WakeAt: wakeAt}
 }
