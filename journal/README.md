@@ -142,6 +142,8 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 | [scheduler](scheduler.md) | One scheduler for all reads | Current |
 | [paced-requests](paced-requests.md) | Paced requests, yielding reads and slow start | Current |
 | [read-tail](read-tail.md) | The slowest 1% of reads | Current |
+| [distant-holders](distant-holders.md) | Splitting a piece from another region between connections | Current |
+| [suspects](suspects.md) | Servers tell readers which servers have failed them | Current |
 | [hedging-on-stalling-machines](hedging-on-stalling-machines.md) | Hedging among 600 servers that stall | Current |
 | [congested-reader](congested-reader.md) | A reader whose own machine is the bottleneck | Current, except for the window and slow holders |
 | [admission-window](admission-window.md) | A window that follows goodput, and the check of a reader's congestion | Current |

@@ -152,7 +152,7 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	if j.task.batch != nil {
 		s.bulk.recordLatency(now, source, now.Sub(a.sentAt))
 	}
-	s.suspects.recordReports(now, header.Suspects)
+	s.suspects.recordReports(now, source, header.Suspects)
 	source.respondedAt, source.failure = now, nil
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
 	a.respondedAt, a.progressAt, a.load, a.isFetching, a.isRacing = now, now, header.Load, header.IsFetching, false
@@ -245,7 +245,7 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	if result.Outcome == Delivered {
 		source.failure = nil
 		if !j.isLookup() {
-			source.deliveredAt = now
+			j.scheduler.suspects.recordDelivery(now, source)
 		}
 		if result.IsUnconfirmed {
 			source.unconfirmedUntil = now.Add(unconfirmedDuration)

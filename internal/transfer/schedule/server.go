@@ -77,6 +77,8 @@ type server struct {
 	distrustedUntil time.Time
 	// failedAt is the end of its last failed request or probe, and deliveredAt that of its last complete piece.
 	failedAt, deliveredAt time.Time
+	// refutedAt is when a server that it had reported last delivered a piece.
+	refutedAt time.Time
 	// unconfirmedUntil is unconfirmedDuration after its last result with [Result.IsUnconfirmed], and behindUntil after that with [Result.IsBehind].
 	unconfirmedUntil, behindUntil time.Time
 }

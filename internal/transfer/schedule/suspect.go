@@ -30,8 +30,18 @@ func hashURL(url string) uint32 { return crc32.ChecksumIEEE([]byte(url)) }
 type suspectTable struct {
 	// failed holds the last servers that have failed a request, oldest first.
 	failed []*server
-	// reportedAt is the time of the last reported failure, by URL hash.
-	reportedAt map[uint32]time.Time
+	// reports holds the last reported failure, by URL hash.
+	reports map[uint32]failureReport
+}
+
+type failureReport struct {
+	reporter *server
+	failedAt time.Time
+}
+
+// isRefuted reports whether a report of reporter has recently proved false. All its reports are then ignored.
+func isRefuted(now time.Time, reporter *server) bool {
+	return now.Sub(reporter.refutedAt) < suspectLifetime
 }
 
 func (t *suspectTable) recordFailure(now time.Time, source *server) {
@@ -40,21 +50,42 @@ func (t *suspectTable) recordFailure(now time.Time, source *server) {
 	t.failed = append(slices.Delete(t.failed, 0, max(len(t.failed)+1-MaxSuspectCount, 0)), source)
 }
 
-func (t *suspectTable) recordReports(now time.Time, suspects []Suspect) {
-	for _, suspect := range suspects {
-		for maxAge := suspectLifetime; len(t.reportedAt) >= maxReportCount; maxAge /= 4 {
-			maps.DeleteFunc(t.reportedAt, func(_ uint32, reportedAt time.Time) bool { return now.Sub(reportedAt) >= maxAge })
-		}
-		if t.reportedAt == nil {
-			t.reportedAt = map[uint32]time.Time{}
-		}
-		t.reportedAt[suspect.URLHash] = maxTime(t.reportedAt[suspect.URLHash], now.Add(-suspect.Age))
+func (t *suspectTable) recordReports(now time.Time, reporter *server, suspects []Suspect) {
+	if isRefuted(now, reporter) {
+		return
 	}
+	for _, suspect := range suspects {
+		for maxAge := suspectLifetime; len(t.reports) >= maxReportCount; maxAge /= 4 {
+			maps.DeleteFunc(t.reports, func(_ uint32, report failureReport) bool { return now.Sub(report.failedAt) >= maxAge })
+		}
+		if t.reports == nil {
+			t.reports = map[uint32]failureReport{}
+		}
+		if failedAt := now.Add(-suspect.Age); failedAt.After(t.findReportedTime(now, suspect.URLHash)) {
+			t.reports[suspect.URLHash] = failureReport{reporter, failedAt}
+		}
+	}
+}
+
+// findReportedTime returns the time of the reported failure, or the zero time.
+func (t *suspectTable) findReportedTime(now time.Time, urlHash uint32) time.Time {
+	if report, ok := t.reports[urlHash]; ok && !isRefuted(now, report.reporter) {
+		return report.failedAt
+	}
+	return time.Time{}
+}
+
+// recordDelivery takes a complete piece from source.
+func (t *suspectTable) recordDelivery(now time.Time, source *server) {
+	if isFailureCurrent(now, source, t.findReportedTime(now, source.urlHash)) {
+		t.reports[source.urlHash].reporter.refutedAt = now
+	}
+	source.deliveredAt = now
 }
 
 // isSuspect reports whether source has failed anyone's request since it last delivered a piece to this scheduler.
 func (t *suspectTable) isSuspect(now time.Time, source *server) bool {
-	return isFailureCurrent(now, source, maxTime(source.failedAt, t.reportedAt[source.urlHash]))
+	return isFailureCurrent(now, source, maxTime(source.failedAt, t.findReportedTime(now, source.urlHash)))
 }
 
 // isReliable reports whether source is healthy and no suspect.

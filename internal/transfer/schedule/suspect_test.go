@@ -31,9 +31,22 @@ func TestFalseReportCostsOneFurtherRequest(t *testing.T) {
 	}
 	f.advance(testRoundTrip)
 	f.deliver(step.Start[0])
-	reportSuspects(f, Suspect{URLHash: hashURL(mirrors[0].URL), Age: time.Second})
+	f.suspects.recordReports(f.now, new(server), []Suspect{{hashURL(mirrors[0].URL), time.Second}})
 	if _, step = f.startJob(newPieceTask(100_000), mirrors); len(step.Start) != 1 || step.Start[0].Mirror.URL != mirrors[0].URL {
 		t.Errorf("requestCount=%d after a delivery that is later than the reported failure, expected only the near mirror", len(step.Start))
+	}
+}
+
+func TestRefutedReporterIsIgnored(t *testing.T) {
+	f, mirrors := newSuspectFixture()
+	reportSuspects(f, Suspect{URLHash: hashURL(mirrors[1].URL)})
+	f.measure(testRoundTrip, mirrors[0])
+	f.advance(time.Second)
+	reportSuspects(f, Suspect{URLHash: hashURL(mirrors[0].URL)})
+	for _, mirror := range mirrors {
+		if f.suspects.isSuspect(f.now, f.findServer(&mirror)) {
+			t.Errorf("url=%s is a suspect, although its reporter has been refuted", mirror.URL)
+		}
 	}
 }
 
@@ -99,9 +112,9 @@ func TestSilentServerIsListedOnlyAfterItsProbeFails(t *testing.T) {
 func TestReportsHaveABound(t *testing.T) {
 	f := newFixture()
 	for hash := range uint32(10 * maxReportCount) {
-		f.suspects.recordReports(f.now, []Suspect{{URLHash: hash}})
+		f.suspects.recordReports(f.now, new(server), []Suspect{{URLHash: hash}})
 	}
-	if len(f.suspects.reportedAt) > maxReportCount {
-		t.Errorf("reportCount=%d, expected at most %d", len(f.suspects.reportedAt), maxReportCount)
+	if len(f.suspects.reports) > maxReportCount {
+		t.Errorf("reportCount=%d, expected at most %d", len(f.suspects.reports), maxReportCount)
 	}
 }
