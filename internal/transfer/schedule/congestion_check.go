@@ -3,9 +3,9 @@ package schedule
 import "time"
 
 const (
-	// checkInterval separates the checks, unless one finds a slow server. They take at most maxCheckShare of a slow link.
-	checkInterval = 2 * time.Second
-	maxCheckShare = 0.25
+	// The interval between checks doubles, unless one finds a slow server. They take at most maxCheckShare of a slow link.
+	minCheckInterval, maxCheckInterval = time.Second, 16 * time.Second
+	maxCheckShare                      = 0.25
 	// A response is slow if it is late by slowFactor times what a check needed in all, for as many bytes.
 	slowFactor = 2
 	// recentDelayLifetime is how long a delay counts against its server.
@@ -17,7 +17,8 @@ const (
 // If its response is on time, the responses that are far later at that moment are their servers' fault.
 type congestionCheck struct {
 	// nextAt is the earliest time of the next check.
-	nextAt time.Time
+	nextAt   time.Time
+	interval time.Duration
 	// excusedAt is when a delay was last attributed to the reader.
 	excusedAt time.Time
 	// The last check that was on time ended at passedAt, with passedBytes in passedTime.
@@ -50,7 +51,10 @@ func (c *congestionCheck) tryStart(now time.Time, job *Job) bool {
 	if now.Sub(c.excusedAt) > 2*maxPollInterval || now.Before(c.nextAt) || job.isLookup() || job.task.PreferredURL != "" {
 		return false
 	}
-	c.nextAt = now.Add(checkInterval + computeTransferTime(job.task.ByteCount, job.scheduler.link.capacity*maxCheckShare))
+	if c.interval = min(max(2*c.interval, minCheckInterval), maxCheckInterval); now.Sub(c.nextAt) > recentDelayLifetime {
+		c.interval = minCheckInterval
+	}
+	c.nextAt = now.Add(c.interval + computeTransferTime(job.task.ByteCount, job.scheduler.link.capacity*maxCheckShare))
 	return true
 }
 
@@ -77,7 +81,7 @@ func (c *congestionCheck) recordProgress(now time.Time, a *Attempt) {
 		}
 	case c.passedAt.After(dueAt) && c.passedAt.Sub(dueAt) > slowFactor*c.passedTime*time.Duration(max(1, j.task.ByteCount/c.passedBytes)):
 		if !a.isProvenSlow {
-			a.isProvenSlow, c.nextAt = true, now
+			a.isProvenSlow, c.nextAt, c.interval = true, now, 0
 		}
 		a.server.provenDelay.recordValue(now, delay)
 	case isCongested(own) || (a.hasResponse() && a.isLimitedByLink(now)):

@@ -25,6 +25,8 @@ type Read struct {
 	hasBegun        bool
 	// refusal, if not nil, made one job give up before the read had begun. It ends the others too.
 	refusal *Failure
+	// turn is when the read stops yielding to later ones.
+	turn time.Time
 	// progressAt is when any of its jobs last received bytes.
 	progressAt time.Time
 	// hasCheckedOverload is set with the first Step.IsOverloadCheck of any of its jobs.
@@ -148,10 +150,10 @@ type Job struct {
 	releasedAt time.Time
 
 	// isCheck marks a job of the [congestionCheck].
-	isCheck                           bool
-	queueIndex                        int
-	turn, windowShare                 int64
-	startedAt, admittedAt, progressAt time.Time
+	isCheck                                 bool
+	queueIndex                              int
+	windowShare                             int64
+	turn, startedAt, admittedAt, progressAt time.Time
 }
 
 // StartJob returns a job that asks mirrors, which it retains. The caller polls it at once.
@@ -192,7 +194,7 @@ func (j *Job) Close(now time.Time) {
 		j.running[0].abandon(now)
 	}
 	if j.isQueued() {
-		heap.Remove(&j.scheduler.queue.waiting, j.queueIndex)
+		heap.Remove(&selectLane(j).waiting, j.queueIndex)
 	}
 	j.scheduler.releaseWindow(now, j, j.windowShare)
 }

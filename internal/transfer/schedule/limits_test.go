@@ -63,12 +63,13 @@ func TestHedgesAreLimitedToOneInTenRequestsAfterABurst(t *testing.T) {
 
 func TestCancelledJobDoesNotBlockTheQueue(t *testing.T) {
 	f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
-	jobs := f.startLargeRead(baseWindowBytes/PieceSize+1, mirrors)
-	f.queue.servedBytes += BulkReadBytes // The last piece now precedes every new read.
-	small, step := f.startJob(newPieceTask(1), mirrors)
-	jobs[len(jobs)-1].Close(f.now)
-	if hasStart(step) || !hasStart(small.Poll(f.now)) {
-		t.Error("the job behind a waiting one must start when that is cancelled, and not before")
+	jobs := f.startLargeRead(burstBytes/PieceSize+2, mirrors)
+	cancelled, next := jobs[len(jobs)-2], jobs[len(jobs)-1]
+	f.advance(burstTime)
+	cancelled.Close(f.now)
+	isStartedEarly := hasStart(next.Poll(f.now))
+	if jobs[0].Close(f.now); isStartedEarly || !hasStart(next.Poll(f.now)) {
+		t.Error("the job behind a cancelled one must start when the window has room, and not before")
 	}
 }
 

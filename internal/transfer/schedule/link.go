@@ -19,8 +19,8 @@ const (
 	// bytes received in the last windowTime, and at least baseWindowBytes. So it grows as long as a request takes less than windowTime,
 	// whatever delays it, and that time bounds the queue of a full link. See journal/admission-window.md.
 	maxBacklogTime  = 2 * time.Second
-	windowTime      = 500 * time.Millisecond
-	baseWindowBytes = 8 * PieceSize
+	windowTime      = 400 * time.Millisecond
+	baseWindowBytes = 4 * PieceSize
 	maxWindowBytes  = 128 * PieceSize
 	// queuedBytesPerStream is what one response is assumed to keep in the buffer before the link.
 	queuedBytesPerStream = 32 << 10
@@ -124,6 +124,9 @@ func (l *link) predictQueueDelay() time.Duration {
 	if l.loss.isCongested() {
 		return max(2*l.delay.value, lossRecoveryTime)
 	}
+	if l.delay.hasBacklog {
+		return max(2*l.delay.value, windowTime)
+	}
 	rate := l.capacity
 	if !l.isMeasured && l.recentRate > 0 {
 		rate = min(rate, l.recentRate)
@@ -134,8 +137,10 @@ func (l *link) predictQueueDelay() time.Duration {
 // computeWindow returns the limit of the bytes that admitted jobs still expect.
 func (l *link) computeWindow(now time.Time) int64 {
 	windowBytes := l.capacity * maxBacklogTime.Seconds()
-	if !l.isMeasured || isCongested(l) {
+	if isCongested(l) {
 		windowBytes = min(windowBytes, baseWindowBytes)
+	} else if !l.isMeasured {
+		windowBytes = burstBytes
 	}
 	return int64(min(max(windowBytes, l.recentBytes*computeDecay(now.Sub(l.updatedAt)), minShareBytes), maxWindowBytes))
 }

@@ -11,8 +11,13 @@ const (
 	// More at once overflow the buffer before the reader's link. See journal/receive-window.md.
 	burstBytes = 8 * PieceSize
 	burstTime  = 25 * time.Millisecond
+	// A read yields to later ones for the time that its size takes at priorityRate, up to maxTurnDelay, so that none starves.
+	priorityRate = 2 << 20
+	maxTurnDelay = 8 * time.Second
+	// lookupPrecedence puts a lookup before the pieces of any backlog whose reads can still succeed.
+	lookupPrecedence = time.Minute
 	// minShareBytes is the least part of the window that a job takes.
-	minShareBytes = 4 << 10
+	minShareBytes = 2 << 10
 	// A waiting job is refused once it has less than minRemainingTime, and less than it has waited,
 	// until its deadline. It would be cancelled in progress, and the backlog would never end.
 	minRemainingTime = 2 * time.Second
@@ -20,23 +25,25 @@ const (
 	maxIdleAdmission = 500 * time.Millisecond
 )
 
-// queue admits jobs while the bytes that the admitted ones still expect are below the link's window.
-// Only small reads count against a small read.
-//
-// Reads are admitted in the order in which they would end if the waiting jobs shared the link equally.
-// So a backlog of any age consists of the largest reads, and none starves.
+// queue admits jobs. Lookups and reads of up to one piece have their own lane, so they never wait for larger reads.
 type queue struct {
-	// admittedBytes is the sum of the jobs' shares, and smallBytes that of the small reads.
-	admittedBytes, smallBytes int64
-	// servedBytes is what a job would have received from that equal share, had it always been waiting.
-	servedBytes int64
+	small, large lane
 	// pacedUntil is when the admitted bytes would all have been requested at the pacing rate.
 	pacedUntil time.Time
-	waiting    jobHeap
 }
 
-// isSmall reports whether job is a lookup, or a read of at most one piece.
-func isSmall(job *Job) bool { return job.task.Read.ByteCount <= PieceSize }
+// lane admits its jobs while the bytes that the admitted ones still expect are below the link's window.
+type lane struct {
+	admittedBytes int64
+	waiting       jobHeap
+}
+
+func selectLane(job *Job) *lane {
+	if job.task.Read.ByteCount <= PieceSize {
+		return &job.scheduler.queue.small
+	}
+	return &job.scheduler.queue.large
+}
 
 func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
 	s.link.delay.expire(now)
@@ -45,40 +52,43 @@ func (s *Scheduler) enqueueJob(now time.Time, job *Job) {
 		job.queueIndex, job.admittedAt, job.progressAt = -1, now, now
 		return
 	}
-	job.turn = s.queue.servedBytes + min(job.task.Read.ByteCount, BulkReadBytes)
+	read := job.task.Read
+	if read.turn.IsZero() {
+		read.turn = now.Add(min(computeTransferTime(read.ByteCount, priorityRate), maxTurnDelay))
+	}
+	job.turn = maxTime(read.turn, now)
 	// Many reads may wait for one answer, and a certificate would expire in a backlog. Relayed bytes are already on their way.
 	if job.isLookup() || job.task.PreferredURL != "" {
-		job.turn = s.queue.servedBytes - BulkReadBytes
+		job.turn = now.Add(-lookupPrecedence)
 	}
-	heap.Push(&s.queue.waiting, job)
+	heap.Push(&selectLane(job).waiting, job)
 	s.admitJobs(now, job)
 }
 
 // admitJobs wakes each job that it admits, except for current, whose caller polls it anyway.
 func (s *Scheduler) admitJobs(now time.Time, current *Job) {
-	for q := &s.queue; len(q.waiting) > 0; {
-		next := q.waiting[0]
-		share := max(next.task.ByteCount, minShareBytes)
-		if next.isCheck = s.link.check.tryStart(now, next); !next.isCheck && !hasRoom(now, q, next, s.link.computeWindow(now)) {
-			return
-		}
-		pacingRate := max(burstBytes/burstTime.Seconds(), 2*s.link.recentBytes/windowTime.Seconds())
-		q.pacedUntil = maxTime(q.pacedUntil, now).Add(computeTransferTime(share, pacingRate))
-		q.servedBytes += share / int64(len(q.waiting))
-		heap.Pop(&q.waiting)
-		addShare(next, share)
-		next.admittedAt, next.progressAt = now, now
-		if next != current {
-			next.task.Wake()
+	q, isWindowFull := &s.queue, false
+	for _, own := range [...]*lane{&q.small, &q.large} {
+		for len(own.waiting) > 0 {
+			next, isFull := own.waiting[0], own.admittedBytes >= s.link.computeWindow(now)
+			isPaced := own == &q.large && own.admittedBytes >= burstBytes && q.pacedUntil.Sub(now) >= burstTime
+			if next.isCheck = s.link.check.tryStart(now, next); !next.isCheck && (isFull || isPaced) {
+				isWindowFull = isWindowFull || isFull
+				break
+			}
+			heap.Pop(&own.waiting)
+			next.windowShare, next.admittedAt, next.progressAt = max(next.task.ByteCount, minShareBytes), now, now
+			own.admittedBytes += next.windowShare
+			pacingRate := max(burstBytes/burstTime.Seconds(), 2*s.link.recentBytes/windowTime.Seconds())
+			q.pacedUntil = maxTime(q.pacedUntil, now).Add(computeTransferTime(next.windowShare, pacingRate))
+			if next != current {
+				next.task.Wake()
+			}
 		}
 	}
-}
-
-func hasRoom(now time.Time, q *queue, job *Job, windowBytes int64) bool {
-	if isSmall(job) {
-		return q.smallBytes < windowBytes
+	if s.link.delay.hasBacklog = isWindowFull && isCongested(&s.link); s.link.delay.hasBacklog && s.link.delay.congestedSince.IsZero() {
+		s.link.delay.congestedSince = now
 	}
-	return q.admittedBytes < windowBytes && (q.admittedBytes < burstBytes || q.pacedUntil.Sub(now) < burstTime)
 }
 
 // computePacingWake returns wakeAt, or the earlier time at which the pacing admits half of a burst.
@@ -89,18 +99,11 @@ func computePacingWake(now, wakeAt time.Time, q *queue) time.Time {
 	return wakeAt
 }
 
-func addShare(job *Job, byteCount int64) {
-	q := &job.scheduler.queue
-	job.windowShare += byteCount
-	q.admittedBytes += byteCount
-	if isSmall(job) {
-		q.smallBytes += byteCount
-	}
-}
-
 // releaseWindow returns up to byteCount of the share of job.
 func (s *Scheduler) releaseWindow(now time.Time, job *Job, byteCount int64) {
-	addShare(job, -min(byteCount, job.windowShare))
+	byteCount = min(byteCount, job.windowShare)
+	job.windowShare -= byteCount
+	selectLane(job).admittedBytes -= byteCount
 	s.admitJobs(now, nil)
 }
 
@@ -138,7 +141,7 @@ type jobHeap []*Job
 
 func (h jobHeap) Len() int { return len(h) }
 func (h jobHeap) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].turn, h[j].turn), h[i].startedAt.Compare(h[j].startedAt), cmp.Compare(h[i].task.PieceIndex, h[j].task.PieceIndex)) < 0
+	return cmp.Or(h[i].turn.Compare(h[j].turn), cmp.Compare(h[i].task.PieceIndex, h[j].task.PieceIndex)) < 0
 }
 
 func (h jobHeap) Swap(i, j int) {

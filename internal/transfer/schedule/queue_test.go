@@ -30,7 +30,7 @@ func (f *fixture) pollForAdmissions(jobs []*Job, duration time.Duration) (admitt
 }
 
 func TestJobsBeyondTheWindowWaitAndAStalledMirrorDoesNotStopTheQueue(t *testing.T) {
-	const windowCount = baseWindowBytes / PieceSize
+	const windowCount = burstBytes / PieceSize
 	f, mirrors := newFixtureWithoutSlowStart(), newMirrors("eu", 1)
 	jobs := f.startLargeRead(2*windowCount, mirrors)
 	if actual := f.pollForAdmissions(jobs, maxIdleAdmission); actual != windowCount {
@@ -43,8 +43,8 @@ func TestJobsBeyondTheWindowWaitAndAStalledMirrorDoesNotStopTheQueue(t *testing.
 	for _, job := range jobs {
 		job.Close(f.now)
 	}
-	if f.queue.admittedBytes != 0 || len(f.queue.waiting) != 0 || f.servers[mirrors[0].URL].pendingBytes != 0 {
-		t.Errorf("admittedBytes=%d waitingCount=%d after every job has ended", f.queue.admittedBytes, len(f.queue.waiting))
+	if f.queue.large.admittedBytes != 0 || len(f.queue.large.waiting) != 0 || f.servers[mirrors[0].URL].pendingBytes != 0 {
+		t.Errorf("admittedBytes=%d waitingCount=%d after every job has ended", f.queue.large.admittedBytes, len(f.queue.large.waiting))
 	}
 }
 
@@ -53,31 +53,41 @@ func TestSmallReadDoesNotWaitBehindAnOldBacklogOfLargeOnes(t *testing.T) {
 	f.startLargeRead(32, mirrors)
 	f.advance(time.Minute)
 	for _, task := range []Task{{}, newPieceTask(100), newPieceTask(PieceSize)} {
-		if _, step := f.startJob(task, mirrors); !hasStart(step) || len(f.queue.waiting) == 0 {
-			t.Errorf("byteCount=%d: isStarted=%t beside waitingCount=%d, expected a start beside a backlog", task.ByteCount, hasStart(step), len(f.queue.waiting))
+		if _, step := f.startJob(task, mirrors); !hasStart(step) || len(f.queue.large.waiting) == 0 {
+			t.Errorf("byteCount=%d: isStarted=%t beside waitingCount=%d, expected a start beside a backlog", task.ByteCount, hasStart(step), len(f.queue.large.waiting))
 		}
 	}
 }
 
-func TestSmallReadsThatFillTheWindowDoNotStarveALargeOne(t *testing.T) {
-	const concurrency, pieceCount = 2 * baseWindowBytes / PieceSize, 4
+func TestLargestReadYieldsOnlyOnceAndForALimitedTime(t *testing.T) {
 	f, mirrors := newFixture(), newMirrors("eu", 1)
-	var jobs []*Job
-	startSmallRead := func() {
-		job, _ := f.startJob(newPieceTask(PieceSize), mirrors)
-		jobs = append(jobs, job)
-	}
-	for range concurrency {
-		startSmallRead()
-	}
-	large := f.startLargeRead(pieceCount, mirrors)
-	for endedCount := 0; large[pieceCount-1].isQueued(); endedCount++ {
-		if endedCount > 2*concurrency*pieceCount {
-			t.Fatalf("the large read still waits after endedCount=%d small ones", endedCount)
+	running := f.startLargeRead(burstBytes/PieceSize, mirrors)
+	largest := f.startLargeRead(32, mirrors)
+	early := f.startLargeRead(2, mirrors)
+	f.advance(maxTurnDelay + time.Millisecond)
+	last, _ := f.startJob(largest[len(largest)-1].task, mirrors)
+	late := f.startLargeRead(2, mirrors)
+	jobs := slices.Concat(running, early, largest, []*Job{last}, late)
+	for index, expected := range jobs[len(running):] {
+		f.advance(burstTime)
+		if jobs[index].Close(f.now); expected.isQueued() {
+			t.Fatalf("the job at index=%d of the expected order is still queued", index)
 		}
-		f.advance(testRoundTrip)
-		startSmallRead()
-		jobs[endedCount].Close(f.now)
+	}
+}
+
+func TestTimelyHeaderDoesNotAdmitTheBacklogOfACongestedReader(t *testing.T) {
+	f, mirrors := newDelayedFixture(sharedDelayServerCount)
+	jobs := f.startLargeRead(32, mirrors[:1])
+	f.measure(testRoundTrip, mirrors[1])
+	if actual, limit := f.pollForAdmissions(jobs, 4*burstTime), baseWindowBytes/PieceSize+1; actual > limit {
+		t.Errorf("admittedCount=%d, expected at most %d with a check", actual, limit)
+	}
+	for _, job := range jobs {
+		job.Close(f.now)
+	}
+	if isCongested(&f.link) {
+		t.Error("the reader is still congested after its backlog has ended")
 	}
 }
 
@@ -193,8 +203,8 @@ func TestLookupDoesNotWaitBehindABacklogOfPieces(t *testing.T) {
 	f.advance(5 * time.Second)
 	lookup, _ := f.startJob(Task{}, mirrors)
 	blocker.Close(f.now)
-	if lookup.isQueued() || len(f.queue.waiting) == 0 {
-		t.Errorf("isQueued=%t beside waitingCount=%d jobs, expected the lookup to precede the backlog", lookup.isQueued(), len(f.queue.waiting))
+	if lookup.isQueued() || len(f.queue.small.waiting) == 0 {
+		t.Errorf("isQueued=%t beside waitingCount=%d jobs, expected the lookup to precede the backlog", lookup.isQueued(), len(f.queue.small.waiting))
 	}
 }
 
@@ -211,7 +221,7 @@ func TestSmallReadsFromLateServersLeaveNoBacklog(t *testing.T) {
 		}
 		_, step := f.startJob(newPieceTask(3000), mirrors[index%len(mirrors):][:1])
 		if !hasStart(step) {
-			t.Fatalf("read %d waits beside admittedBytes=%d, windowBytes=%d", index, f.queue.admittedBytes, f.link.computeWindow(f.now))
+			t.Fatalf("read %d waits beside admittedBytes=%d, windowBytes=%d", index, f.queue.small.admittedBytes, f.link.computeWindow(f.now))
 		}
 		answerIndex := index + 1 + int(f.config.Random.ExpFloat64()*float64(meanLatency/interval))
 		answered[answerIndex] = append(answered[answerIndex], step.Start[0])

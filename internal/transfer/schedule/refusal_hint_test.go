@@ -69,8 +69,8 @@ func TestUnpolledJobWhoseResponseBrokeOffLeavesTheWindow(t *testing.T) {
 	step.Start[0].RecordHeader(f.now, Header{})
 	step.Start[0].RecordBytes(f.now, PieceSize/4, PieceSize/4)
 	step.Start[0].Finish(f.now, Result{Outcome: Failed, Err: errTest})
-	if f.queue.admittedBytes != 0 {
-		t.Errorf("admittedBytes=%d, expected 0", f.queue.admittedBytes)
+	if actual := f.queue.small.admittedBytes + f.queue.large.admittedBytes; actual != 0 {
+		t.Errorf("admittedBytes=%d, expected 0", actual)
 	}
 }
 

@@ -22,7 +22,7 @@ var cacheTimeFactors = [...]time.Duration{2, 16}
 //
 // A reader with a backlog gets nil, since relayed bytes arrive before their job is admitted.
 func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mirror) (best *Mirror) {
-	if waiting := s.queue.waiting; len(waiting) > 0 && isSmall(waiting[0]) && now.Sub(waiting[0].startedAt) > minBacklogDelay {
+	if waiting := s.queue.small.waiting; len(waiting) > 0 && now.Sub(waiting[0].startedAt) > minBacklogDelay {
 		return nil
 	}
 	isUsable := func(mirror *Mirror) bool {

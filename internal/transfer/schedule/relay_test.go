@@ -39,7 +39,7 @@ func TestReaderWithABacklogHasNoRelay(t *testing.T) {
 	f, caches := newFixture(), newMirrors("eu", 2)
 	f.AssumeRoundTrip("eu", testRoundTrip)
 	f.SetCaches(SelectCaches(caches))
-	for len(f.queue.waiting) == 0 {
+	for len(f.queue.small.waiting) == 0 {
 		f.startJob(newPieceTask(PieceSize), newMirrors("holder", 1))
 	}
 	if f.FindRelay(f.now, content.ID{}, nil) == nil {

@@ -24,6 +24,8 @@ type sharedDelay struct {
 	// value is the least of them, or 0 below minCongestedDelay.
 	value                     time.Duration
 	sampledAt, congestedSince time.Time
+	// hasBacklog keeps the reader congested while jobs wait for the reduced window. One timely header would otherwise admit them all.
+	hasBacklog bool
 }
 
 type delaySample struct {
@@ -31,7 +33,7 @@ type delaySample struct {
 	excess time.Duration
 }
 
-func (d *sharedDelay) isCongested() bool { return d.value > 0 }
+func (d *sharedDelay) isCongested() bool { return d.value > 0 || d.hasBacklog }
 
 // recordLatency takes the time from a request on an open connection to its header.
 func (d *sharedDelay) recordLatency(now time.Time, source *server, latency time.Duration) {
@@ -45,7 +47,9 @@ func (d *sharedDelay) recordLatency(now time.Time, source *server, latency time.
 		least = min(least, sample.excess)
 	}
 	if len(d.samples) < sharedDelayServerCount || least < minCongestedDelay {
-		d.value, d.congestedSince = 0, time.Time{}
+		if d.value = 0; !d.hasBacklog {
+			d.congestedSince = time.Time{}
+		}
 		return
 	}
 	if d.congestedSince.IsZero() {
@@ -56,7 +60,7 @@ func (d *sharedDelay) recordLatency(now time.Time, source *server, latency time.
 
 // expire forgets a delay that no recent header confirms.
 func (d *sharedDelay) expire(now time.Time) {
-	if d.isCongested() && now.Sub(d.sampledAt) > 2*d.value+minSharedDelayLifetime {
+	if d.value > 0 && now.Sub(d.sampledAt) > 2*d.value+minSharedDelayLifetime {
 		d.value, d.samples = 0, d.samples[:0]
 	}
 }
