@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -89,6 +90,46 @@ func TestBacklogOfReadsByHashSendsABoundedNumberOfLookups(t *testing.T) {
 	if actual := mesh.QueryCount.Load(); actual > maxQueryCount {
 		t.Errorf("queryCount=%d for readCount=%d, expected at most %d", actual, readCount, maxQueryCount)
 	}
+}
+
+func TestSlowLookupsDelayNoReadThatHasGotItsAnswerElsewhere(t *testing.T) {
+	t.Parallel()
+	mesh, files := apitest.Start(t, 1), generateFiles("tree", 100)
+	mesh.Publish(files)
+	late := content.DescribeBytes([]byte("late")).ID
+	mesh.Publish(map[string][]byte{"zz/late": []byte("late")})
+	reader := openReader(t, mesh, client.Options{})
+	collectValues(t, reader.Walk(t.Context(), "tree", 0))
+	var pausedCount atomic.Int64
+	setFaults(mesh.Servers, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+		query, _ := parseSmallQuery(request)
+		if query.Digest != nil && query.Digest.Hash != late {
+			pausedCount.Add(1)
+			pauseRequest(writer, request, honest)
+		} else if !query.WithHolderMap || wakeup.Sleep(request.Context(), 200*time.Millisecond) == nil {
+			honest.ServeHTTP(writer, request)
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	var reads, pausedReads errgroup.Group
+	defer func() { cancel(); _ = pausedReads.Wait() }() // They end with ctx.
+	read := func(group *errgroup.Group, reference string) {
+		group.Go(func() error {
+			_, err := reader.Read(ctx, reference, client.ReadOptions{}, io.Discard)
+			return err
+		})
+	}
+	for path := range files { // Each looks up its mirrors, until the first holder map arrives.
+		read(&reads, path)
+	}
+	require.NoError(t, reads.Wait())
+	pausedCount.Store(0)
+	for index := range 64 {
+		read(&pausedReads, "blake3:"+content.ID{byte(index), 1}.String())
+	}
+	require.WaitUntil(t, 5*time.Second, "every slot has a lookup", func() bool { return pausedCount.Load() >= 64 })
+	read(&reads, "blake3:"+late.String())
+	require.NoError(t, reads.Wait())
 }
 
 func TestFirstHolderMapThatOmitsMostSeedsIsMergedWithFurtherOnes(t *testing.T) {

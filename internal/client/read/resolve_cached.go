@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
@@ -15,6 +16,9 @@ import (
 
 // maxSharedLookupCount bounds the lookups of other reads that one read waits for: one for each level of a large manifest.
 const maxSharedLookupCount = 4
+
+// digestSlotTimeout frees the slot of a slow lookup, since the reads behind it may already have their pages.
+const digestSlotTimeout = time.Second
 
 // ResolveCached implements client.Client.ResolveCached.
 func ResolveCached(ctx context.Context, c *session.Client, reference string, epoch uint64) (model.File, error) {
@@ -80,8 +84,11 @@ func acquireDigestSlot(ctx context.Context, c *session.Client, request lookup, f
 		finish()
 		return nil
 	}
+	release := sync.OnceFunc(func() { c.DigestLookupSlots.Release(1) })
+	timer := time.AfterFunc(digestSlotTimeout, release)
 	finishBoth = func() {
-		c.DigestLookupSlots.Release(1)
+		timer.Stop()
+		release()
 		finish()
 	}
 	_, err := findCachedFile(c, request)

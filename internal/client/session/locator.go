@@ -46,15 +46,30 @@ type locator struct {
 
 // FindCandidates returns the mirrors that one server names now. Unlike the holder map, they
 // include unverified servers and those that placement ranks.
+// The client's first map ends the lookup, and the wait for a slot, if it names any.
 func (l *locator) FindCandidates(ctx context.Context, object content.Object) []download.Mirror {
-	hadHolderMap := l.client.Holders.Load() != nil
+	c := l.client
+	if c.Holders.Load() != nil {
+		return lookUpMirrors(ctx, l, object)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.refresher.firstAttempt, func() {
+		if len(c.FindCachedMirrors(object.ID)) > 0 {
+			cancel()
+		}
+	})()
+	if mirrors := lookUpMirrors(ctx, l, object); len(mirrors) > 0 {
+		return mirrors
+	}
+	return c.FindCachedMirrors(object.ID)
+}
+
+func lookUpMirrors(ctx context.Context, l *locator, object content.Object) []download.Mirror {
 	if l.lookupSlots.Acquire(ctx, 1) != nil {
 		return nil
 	}
 	defer l.lookupSlots.Release(1)
-	if mirrors := l.client.FindCachedMirrors(object.ID); !hadHolderMap && len(mirrors) > 0 {
-		return mirrors // The first map arrived during the wait.
-	}
 	query := protocol.Query{Digest: &protocol.Digest{Hash: object.ID}, WithMirrors: true}
 	pending := l.client.PrepareQuery(query, l.client.Checkpoint(), nil)
 	// The nearest server may be the one whose list has just failed.

@@ -160,6 +160,9 @@ func (f *fixture) Read(ctx context.Context, request download.Request, output io.
 	return download.Result{ByteCount: int64(byteCount)}, err
 }
 
+// IsDown implements [Downloader].
+func (*fixture) IsDown(string) bool { return false }
+
 // StartQueue implements [Downloader]. Read ignores the queue.
 func (f *fixture) StartQueue(ctx context.Context, options download.QueueOptions) *download.Queue {
 	return download.New(download.Options{}).StartQueue(ctx, options)

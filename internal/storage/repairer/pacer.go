@@ -18,7 +18,8 @@ const (
 	// pressureInterval is the least time between two changes of the window.
 	pressureInterval = 200 * time.Millisecond
 	// slotTimeout frees the slot of a fetch that stalls, so that unreachable sources cannot stop the others.
-	slotTimeout = 500 * time.Millisecond
+	// It exceeds the time of a fetch among saturated servers, whose queues the window would otherwise not bound.
+	slotTimeout = 2 * time.Second
 )
 
 // readCPUWaitTime returns the total time in which some task waited for a CPU, from Linux's

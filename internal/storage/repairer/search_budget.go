@@ -2,7 +2,6 @@ package repairer
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -131,31 +130,61 @@ func (l *budgetedLocator) finishRead(id content.ID, err error) {
 	l.isAdmitted, l.isFinished = false, true
 }
 
-var errHoldersOffline = fmt.Errorf("%w: every server that claims it is offline", download.ErrUnavailable)
+// outageLocator names no further server for a file whose holders are only unreachable. In a partition that is true
+// of thousands of files, which no other server of that side has.
+type outageLocator struct {
+	download.Locator
+	config *Config
+}
 
-// awaitsHolder reports whether every other claimant of id is offline, and one that holds it will probably return.
-// In a partition that is true of thousands of files, which no other server of that side has.
-func awaitsHolder(config *Config, id content.ID) bool {
-	snapshot := config.Snapshot()
-	claimants := slices.DeleteFunc(snapshot.Claimants(id), func(server *audit.ServerStatus) bool { return server.Key == config.Server })
-	if slices.ContainsFunc(claimants, func(server *audit.ServerStatus) bool { return server.Cause != audit.CauseOffline }) {
+// FindCandidates returns only the claimants that are not offline, if the holders are awaited.
+func (l outageLocator) FindCandidates(ctx context.Context, object content.Object) []download.Mirror {
+	candidates := l.Locator.FindCandidates(ctx, object)
+	if !l.awaitsHolders(object.ID) {
+		return candidates
+	}
+	claimants := l.config.Snapshot().Claimants(object.ID)
+	return slices.DeleteFunc(candidates, func(candidate download.Mirror) bool {
+		return !slices.ContainsFunc(claimants, func(server *audit.ServerStatus) bool {
+			return server.Key == candidate.ID && server.Cause != audit.CauseOffline
+		})
+	})
+}
+
+func (l outageLocator) ListServers(ctx context.Context, object content.Object) []download.Mirror {
+	if l.awaitsHolders(object.ID) {
+		return nil
+	}
+	return l.Locator.ListServers(ctx, object)
+}
+
+// awaitsHolders reports whether as many operators as a save needs claim id, and have just become unreachable.
+// Fewer could be lying, to keep a stranded file from being found.
+func (l outageLocator) awaitsHolders(id content.ID) bool {
+	snapshot, policy := l.config.Snapshot(), &l.config.Policy
+	awaited := slices.DeleteFunc(snapshot.Claimants(id), func(server *audit.ServerStatus) bool {
+		if server.State == audit.Verified {
+			return !l.config.Downloader.IsDown(server.PublicURL)
+		}
+		return server.Cause == audit.CauseAwaitingAudit || !repair.IsOutageTransient(server, snapshot.Time, policy)
+	})
+	if len(awaited) < policy.ReceiptCount {
 		return false
 	}
-	record, isKnown, err := config.Ledger.LookupID(id)
-	return err == nil && isKnown && slices.ContainsFunc(claimants, func(server *audit.ServerStatus) bool {
-		return server.Claimed.Covers(id, record.AddedEpoch, config.Policy.ShardBits) && repair.IsOutageTransient(server, snapshot.Time, &config.Policy)
+	record, isKnown, err := l.config.Ledger.LookupID(id)
+	awaited = slices.DeleteFunc(awaited, func(server *audit.ServerStatus) bool {
+		return !server.Claimed.Covers(id, record.AddedEpoch, policy.ShardBits)
 	})
+	return err == nil && isKnown && audit.CountOperators(awaited) >= policy.ReceiptCount
 }
 
 // readFromPeers sends request to the verified claimants of its object, and then to further servers.
 func (s *Service) readFromPeers(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
-	request.Mirrors, request.Locator, request.IsRepair = s.listMirrors(request.Object), s.config.Locator, true
+	request.Mirrors, request.IsRepair = s.listMirrors(request.Object), true
 	locator := &budgetedLocator{Locator: s.config.Locator, budget: s.searchBudget, shard: s.getShard(request.Object)}
+	request.Locator = outageLocator{s.config.Locator, &s.config}
 	if len(request.Mirrors) == 0 {
-		if awaitsHolder(&s.config, request.Object.ID) {
-			return download.Result{}, errHoldersOffline
-		}
-		request.Locator = locator
+		request.Locator = outageLocator{locator, &s.config}
 	}
 	result, err := s.config.Downloader.Read(ctx, request, output)
 	locator.finishRead(request.Object.ID, err)

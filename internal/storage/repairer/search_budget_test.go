@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -117,22 +118,43 @@ func TestLostFilesDoNotStarveTheSearchForARecoverableFile(t *testing.T) {
 	})
 }
 
-func TestNoServerIsAskedForAFileWhoseHoldersHaveJustGoneOffline(t *testing.T) {
+// partitionedDownloader counts the candidates too.
+type partitionedDownloader struct {
+	searchingDownloader
+	isDown         bool
+	candidateCount int
+}
+
+func (d *partitionedDownloader) IsDown(string) bool { return d.isDown }
+
+func (d *partitionedDownloader) Read(ctx context.Context, request download.Request, output io.Writer) (download.Result, error) {
+	d.candidateCount += len(request.Locator.FindCandidates(ctx, request.Object))
+	return d.searchingDownloader.Read(ctx, request, output)
+}
+
+func TestNoOtherServerIsAskedForAFileWhoseHoldersHaveJustBecomeUnreachable(t *testing.T) {
 	const peerCount = 16
 	policy := membership.DefaultPolicy()
 	policy.ShardBits = testShardBits
 	f := openFixture(t, membershiptest.NewWithPolicy(1+peerCount, 1+peerCount, policy), 0, 0)
 	request := download.Request{Object: f.publish(1)[0]}
+	holders := f.takeSnapshot().Claimants(request.Object.ID)
 	for name, test := range map[string]struct {
-		edit     func(*audit.ServerStatus)
-		expected int
+		edit                     func(*audit.ServerStatus)
+		isDown, isSearchExpected bool
+		expectedCandidateCount   int
 	}{
-		"a short outage":    {func(*audit.ServerStatus) {}, 0},
-		"a long outage":     {func(server *audit.ServerStatus) { server.UnverifiedSince = time.Now().Add(-7 * time.Minute) }, peerCount},
-		"running claimants": {func(server *audit.ServerStatus) { server.Cause = audit.CauseAwaitingAudit }, peerCount},
-		"an unclaimed file": {func(server *audit.ServerStatus) { server.Claimed.Epoch-- }, peerCount},
+		"a short outage":    {edit: func(*audit.ServerStatus) {}},
+		"an unaudited one":  {edit: func(server *audit.ServerStatus) { server.State, server.Cause = audit.Verified, audit.CausePassing }, isDown: true, expectedCandidateCount: len(holders)},
+		"a long outage":     {edit: func(server *audit.ServerStatus) { server.UnverifiedSince = time.Now().Add(-7 * time.Minute) }, isSearchExpected: true},
+		"running claimants": {edit: func(server *audit.ServerStatus) { server.Cause = audit.CauseAwaitingAudit }, isSearchExpected: true},
+		"three claims of the file": {edit: func(server *audit.ServerStatus) {
+			if server.Index > holders[2].Index {
+				server.Claimed.Epoch--
+			}
+		}, isSearchExpected: true},
 	} {
-		downloader := &searchingDownloader{}
+		downloader := &partitionedDownloader{isDown: test.isDown}
 		f.config.Downloader, f.config.Snapshot = downloader, func() *audit.Snapshot {
 			snapshot := f.takeSnapshot()
 			for _, server := range snapshot.Servers[1:] {
@@ -142,8 +164,9 @@ func TestNoServerIsAskedForAFileWhoseHoldersHaveJustGoneOffline(t *testing.T) {
 			return snapshot
 		}
 		_, err := f.readFromPeers(t.Context(), request, io.Discard)
-		if downloader.listedCount != test.expected || (err == nil) != (test.expected > 0) {
-			t.Errorf("%s: listedCount=%d err=%v, expected %d", name, downloader.listedCount, err, test.expected)
+		require.NoError(t, err)
+		if isSearched := downloader.listedCount > 0; isSearched != test.isSearchExpected || (!isSearched && downloader.candidateCount != test.expectedCandidateCount) {
+			t.Errorf("%s: listedCount=%d candidateCount=%d, expected %+v", name, downloader.listedCount, downloader.candidateCount, test)
 		}
 	}
 }

@@ -86,6 +86,7 @@ type Holdings interface {
 type Downloader interface {
 	Read(ctx context.Context, request download.Request, output io.Writer) (download.Result, error)
 	StartQueue(ctx context.Context, options download.QueueOptions) *download.Queue
+	IsDown(url string) bool
 }
 
 // Network is the part of transport.Network that repair uses.
