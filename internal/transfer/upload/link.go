@@ -21,7 +21,7 @@ const (
 	socketBufferBytes = 256 << 10
 	// The link is congested while the bytes of ratePeriod are below congestionFactor times the charges.
 	congestionFactor = 8
-	// Only the progress of a request that has run for slowFlowDuration shows that. A publisher with little to send has a low rate too.
+	// A publisher with little to send has a low rate too. So below half of minWindowBytes, only a request that has run for slowFlowDuration shows that.
 	slowFlowDuration = ratePeriod / congestionFactor
 	// maxIdleFactor bounds how much congestion stretches the timeouts of a request without progress.
 	maxIdleFactor = 6
@@ -45,7 +45,7 @@ type Link struct {
 	samples      []rateSample
 	// activityTime is that of the last progress or admission of any request.
 	activityTime time.Time
-	// congestedTime is when a congested link last completed a progressQuantum, and quantumBytes the progress of slow requests since.
+	// congestedTime is when a congested link last completed a progressQuantum, and quantumBytes the progress since.
 	congestedTime time.Time
 	quantumBytes  int64
 }
@@ -169,7 +169,7 @@ func (f *Flow) recordProgress(byteCount int64) {
 	deliveredBytes := max(f.deliveredBytes, f.readBytes, f.writtenBytes-socketBufferBytes)
 	l.samples[len(l.samples)-1].byteCount += deliveredBytes - f.deliveredBytes
 	f.deliveredBytes = deliveredBytes
-	if now.Sub(f.startTime) < slowFlowDuration {
+	if now.Sub(f.startTime) < slowFlowDuration && l.sumCharges() < minWindowBytes/2 {
 		return
 	}
 	if l.quantumBytes += byteCount; l.quantumBytes >= progressQuantum {
