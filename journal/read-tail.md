@@ -18,7 +18,7 @@ Of the slowest 1.5% in one run of 20 s on 28 servers, by the largest part of eac
 
 The trace also showed a bug. A first answer that waited 140 ms for a certificate became the round trip of the reader's own region, so a new reader in `eu` fetched from `asia`.
 
-**Wrong guess:** that cold clients lose their time finding the dead servers. An oracle that hid those took the simulated p99 from 363 to 357, and to 338 if it also hid the cheats. So servers do not pass on whom they cannot reach.
+**Wrong guess:** that cold clients lose their time finding the dead servers. An oracle that hid those took the simulated p99 from 363 to 357, and to 338 if it also hid the cheats. Among 600 servers it gains more, and servers [now pass that on](suspects.md).
 
 ## Options
 

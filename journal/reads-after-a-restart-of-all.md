@@ -18,7 +18,8 @@ The second makes a server notice a slower link after 5 s instead of 1 s, and was
 - Shortening the 2 s for everything was rejected: it is the only protection against restored snapshots of a past quorum. Meshes of up to five operators still wait.
 - The peak rate alone as the capacity failed an existing test, with 83% of the demand against 85%. The run on 5 vCPUs used that version. The peak is now a lower bound.
 - Without any estimate, on 4 vCPUs, servers refused 201 requests instead of 27,100. Neither run recovered, since the load exceeded the CPUs. The estimate fits the earlier run that never recovered, but that run has no trace.
-- 10 to 21 reads still fail in seconds 5 to 15, all before second 10. That fits plain readers, which the generator sends to offline mirrors for 10 s after an event. Their errors were not inspected.
+- 10 to 21 plain reads failed in seconds 5 to 15, because the generator sent them to offline mirrors for 10 s after an event. It now prefers running ones. With 20 servers, 30% of them offline and 30% plain reads, one run each, those failures fell from 35 to 0.
+  Right after the restart, 16 and 18 plain reads still got a 503 from a mirror that was fetching the newest epoch.
 - Still missed, and not traced: the first epoch after a restart on 4 saturated vCPUs, and server CPU. Most of the latter is idle work, which is half as high again as at 420af68.
 
 ## Retries among servers
