@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
 
@@ -54,7 +55,7 @@ func isObjectFile(name string) bool { return strings.HasPrefix(name, "objects/")
 func (n *runningNode) requireRecovery(epoch uint64) {
 	n.machine.t.Helper()
 	n.machine.waitUntil("the file is served", func() bool {
-		if s := n.services.Load(); s != nil {
+		if s := n.services.Load(); s != nil && wakeup.IsClosed(s.Catchup.Ready()) {
 			_ = s.Holdings.Scrub(n.machine.t.Context()) // It restores an object that was unreadable.
 		}
 		return n.isServing()
