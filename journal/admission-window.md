@@ -26,11 +26,11 @@ Each cell is the p99 of all reads, and the worst seed's p99 of those up to 256 K
 | 4 MiB, or the bytes of 300 | 1,554, 1,862, 2,222; 1,447 | 1,774, 4,194, 5,091; 1,741 | 3,010, 5,577, 6,233; 2,584 |
 | 4 MiB, or the bytes of 500 | 1,441, 1,902, 2,166; 1,354 | 2,150, 4,525, 5,668; 1,413 | 3,618, 6,455, 7,782; 3,539 |
 | The same, without the detection of late bodies | 1,387, 1,787, 2,074; 1,355 | 2,549, 6,218, 9,238; 1,078 | 5,606, 11,215, 14,030; 8,881 |
-| **8 MiB, or the bytes of 500** | 1,437, 1,852, 2,155; 1,465 | 1,911, 4,128, 5,458; 1,486 | 3,592, 6,097, 7,976; 3,720 |
+| 8 MiB, or the bytes of 500 (96b3c895) | 1,437, 1,852, 2,155; 1,465 | 1,911, 4,128, 5,458; 1,486 | 3,592, 6,097, 7,976; 3,720 |
 | No reduction | 1,415, 1,866, 2,338; 2,010 | 2,157, 4,869, 7,043; 1,844 | 5,587, 10,138, 11,677; 8,392 |
 
 - **Most of the simulated gain is in the second row,** so it comes from the order, from counting small reads apart, and from counting bytes without weights. Those three were not separated.
-- **The largest bounded window was chosen** from the real traces, not from this table. At 0.3 s a request, 4 MiB carry 14 MB/s, and the bytes of 300 do not grow.
+- **The largest bounded window was chosen first,** from the real traces, not from this table. At 0.3 s a request, 4 MiB carry 14 MB/s, and the bytes of 300 do not grow.
 - **The detection of late bodies stays,** although the plan was to delete it. Without it, a third of the bytes came from other regions. It no longer has a window of its own.
 - **Scaling the whole window of large reads** by 80 or 150 over the delay moved no p99 of these three cases by more than 11%. Commit 87028eb9 has it and the second row behind switches.
 - **A window that grows while goodput does** was not built. One of nine clients on a full link gains 8/9 of any increase, at the others' cost, so that signal cannot tell a full link from a delay.
@@ -53,9 +53,33 @@ With the link at half of the demand, the p99 of small reads fell from 33 to 40 s
 
 The emulated stalls did not reproduce the backlog of the separate machines: the old window was at most 35% of the slow reads' time.
 
+## Separate machines disproved the premise
+
+150 servers with 40 reader machines, b01715cf and a commit with that window alternating. The warm p99 was 1,481, 2,988 and 2,405 before, and 2,138, 2,602 and 1,441 after. Small reads gained, but 15 reads failed, against 1.
+
+I had taken the starved machines for delayed ones with capacity to spare. **They were full.** The worst completed about 100 to 130 MB/s of 150 with either window.
+The larger one only made a body of 1 MiB take 400 instead of 170, and about twice as many bytes came from other regions. Two faults of the design showed:
+
+- **The order starved the largest reads.** It was that of an equally shared link, with no bound in time. All 15 failures were reads of 14 MB or more, after 28 s.
+- **One timely header ended the congestion,** and the window then rose to 2 s of the peak rate. By the code, that admits the whole backlog with no protection. The traces have no record of that state.
+
+Commit a78cebfb gives small and large reads separate lanes, and lets a read yield once, for at most 8 s. The reader stays congested while it has a backlog, the window is 4 MiB or the bytes of 400, and checks back off.
+These were simulated only together:
+
+| Simulated, three seeds | | p99 | p99 up to 256 KiB | Reads above 28 s | From other regions |
+|---|---|---|---|---|---|
+| Delayed, at 80% of the demand | 96b3c895's rules | 6,763, 13,951, 14,137 | 1,805, 3,028, 2,758 | 27 | 23% |
+| | a78cebfb | 9,190, 12,631, 14,511 | 1,278, 1,525, 1,843 | 1 | 15% |
+| Deep | 96b3c895's rules | 2,080, 3,726, 5,424 | 683, 651, 770 | 2 | 8% |
+| | a78cebfb | 2,073, 5,776, 7,289 | 620, 783, 672 | 0 | 6% |
+| Delayed | 96b3c895's rules | 1,281, 1,588, 1,834 | 955, 1,232, 1,268 | 0 | 13% |
+| | a78cebfb | 1,339, 1,981, 1,939 | 849, 1,170, 1,023 | 0 | 9% |
+| Deep, at half of the demand | 96b3c895's rules | 37,039, 44,502, 41,417 | 724, 1,047, 1,225 | 424 | 10% |
+| | a78cebfb | 33,792, 37,022, 38,202 | 793, 830, 1,285 | **1,055** | 6% |
+
 ## Slow holders
 
-A congested reader lowers no rate and sends no hedge, so [four slow holders kept it](congested-reader.md#slow-holders-look-the-same). One job every 2 s now avoids the servers that were late.
+A congested reader lowers no rate and sends no hedge, so [four slow holders kept it](congested-reader.md#slow-holders-look-the-same). An occasional job now avoids the servers that were late.
 
 | After such a check is on time | Result |
 |---|---|
@@ -79,6 +103,6 @@ A stream now stays within 2 s of the rate during the last fetch. Limiting it onl
 
 ## What stands in the way
 
-- **A full link has a standing queue of about 0.5 s,** which every small read passes. That is the price of not mistaking a delay for it.
+- **A full link has a standing queue of about 0.4 s,** which every small read passes. That is the price of not mistaking a delay for it.
 - **A full link with a short buffer still loses packets:** 8.8 to 11.7% of all in the emulation, against 7.5 to 9.5% before. The slowest reads wait for retransmission timeouts.
-- **A request takes 0.25 s on a starved machine.** A read of 24 MiB needs three windows, and a small one with its lookup two round trips, so such a reader still misses 500.
+- **A starved machine lacks CPU time.** No window makes it carry its demand. The peer needs half of the user time and wastes no bytes, and its starved readers keep up.
