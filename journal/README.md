@@ -211,6 +211,7 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 | [wide-area-equipment](wide-area-equipment.md) | Equipment for the reference network | Current |
 | [independent-verifier](independent-verifier.md) | A second implementation of the verifiers | Current |
 | [known-issues](known-issues.md) | Tests of the open bugs | Current for the marker of an expected failure. [The list](../docs/known-issues.md) has the open bugs |
+| [code-structure](code-structure.md) | The node's wiring, the test harnesses and the structure of the code | Current |
 
 ## Measurements
 
