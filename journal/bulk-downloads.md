@@ -109,3 +109,70 @@ On the shared machine, four clients completed `mixed` with the right bytes besid
 | 93475b16 | 7423 | 3.58, 3.64 | 1.77, 2.19 | 1.21, 1.29 |
 
 The slowest runs are faster. `large` still misses 3 s in every run, and is slower for two seeds, which was not diagnosed.
+
+## Where the time of a large file goes
+
+`large` took 3.2 to 4.1 s. A temporary trace of every request gave this timeline from `eu`, in seconds. Its holders were one of 2,000 Mbit/s in `eu`,
+two with 2,500 together in `us`, and four slow or more distant ones.
+
+| Phase | Before, local | After, quiet | Bound by |
+|---|---|---|---|
+| First request for bytes | 0.13 to 0.30 | 0.14 to 0.17 | The freshness certificate: 0.13, and 0.25 to 0.45 in about one run of four |
+| The link is full | 1.0 to 1.25, or never | 1.0 to 1.1 | The slow start from `us`. Until then only the region sends, at 230 to 290 MB/s |
+| 98% have arrived | 2.7 to 3.5 | 2.7 to 2.8 | The link |
+| The rest | 0.16 to 0.54 | 0.15 to 0.16 | A few connections that a loss has slowed, and their hedges |
+| Sync and exit, in memory | 0.03 | 0.03 | |
+
+**The roofline** of such a seed is 2.75 s: 0.13 for the start, 0.9 s in which 250 MB arrive, and 1.7 s for the rest at 490 MB/s.
+The region's caches cannot lower it. They have no bytes of a cold file, so they fetch from the same holders: from the near one over its full link, or from a distant one with the same slow start.
+
+The traces showed four causes. The times are four local runs of each change alone, with seed 9413 and a load average of 35 to 50.
+
+| Cause | Change | Seconds | Connections |
+|---|---|---|---|
+| | None | 4.63, 3.24, 2.96, 3.38 | 396 |
+| The reader's own 56 MiB at the near holder made that report a wait of 250 ms. Pieces of a popular file then went through caches, which fetched from the same holder and took 2.3 s | The reader subtracts its own bytes from the wait | 3.14, 3.34, 3.18, 3.19 | 249 |
+| The faster holders' rate was the sum of their reservations, which is low in slow start. And 1 MiB from `oc` took 3.0 s, not the predicted 2.3 | Their stated rates, and a margin of 1.5 | 3.09, 3.01, 3.09, 3.15 | 318 |
+| A new connection reserved the rate of its slow start, so 60 opened to a holder at 20 ms | It reserves its later rate, and the link starts at 128 MiB/s | 3.35, 3.41, 3.20, 3.52 | 211 |
+| A listing brings no distances, so `oc` counted as 80 ms away, and got 20 pieces | One request until the handshake | 4.13, 2.94, 3.17, 3.05 | 374 |
+| | All four, and the choice of later parts that [the mount](mount.md#cold-reads) needs | 2.92, 2.95, 3.13, 2.93 | 131 |
+
+The third is worse alone: it leaves more of the link's limit to holders that are too distant. These changes gained nothing, and were not kept:
+
+| Change | Local seconds | Without it |
+|---|---|---|
+| A second connection to a near holder for a slow last piece: `needsSecondConnection` for single parts | 2.91 to 3.07 | 2.86 to 3.22 |
+| The same for any holder | 3.37 to 3.49 | 3.13 to 3.30 |
+| The whole link instead of half as a holder's first rate | 2.92 to 3.05 | 2.92 to 3.13 |
+| `initialBulkRate` of 256 MiB/s | 2.87 to 3.08 | The same |
+| `linkRateGain` of 2 | 2.99 to 3.03 | 2.95 to 3.08 |
+
+Quiet, b6678335 and 3da135be alternating, seeds 9411 to 9413, with the trace compiled in. The first download of a mesh is that of `data-sets.sh --cases get`.
+
+| | Before | After |
+|---|---|---|
+| `large`, first | 4.75, 3.01, 4.10 | 3.02, 3.23, 3.07 |
+| `large`, second | 3.40, 3.16, 3.63 | 2.88, 2.92, 3.01 |
+| `large` from `asia` | 3.78, 3.22, 3.47 | 3.01, 3.24, 3.26 |
+| `mixed`, first | 1.90, 1.82, 2.12 | 2.07, 1.82, 1.84 |
+| `mixed`, second | 1.94, 1.88, 1.85 | 1.77, 1.78, 1.76 |
+| `mixed` from `asia` | 2.01, 2.03, 1.89 | 1.96, 1.91, 1.94 |
+| `chunks` | 1.27, 1.34, 1.63 | 1.26, 1.22, 1.28 |
+| `large`: CPU seconds; MiB | 6.8 to 12.4; 232 to 289 | 6.1 to 7.0; 167 to 172 |
+
+**What stands in the way.** 3 s leaves 0.25 s above the roofline, and a late certificate or the last pieces can each take that. The first download of an idle mesh is
+0.06 to 0.31 s slower than the second, and was not traced. A download could begin before its certificate and check the listing afterwards, which was not built.
+
+## Beside the reference load
+
+`benchmarks/million-files.sh` has both cases. These are single local runs at 1 Gbit/s, with 28 servers and the reference faults.
+
+| Files | Reads | Clients | Link | MiB | Warm p99, alone and beside |
+|---|---|---|---|---|---|
+| 80,000, to ext4 | 0.3 of the rate | 1 | 96% | 141 | |
+| 60,000, to ext4 | All | 1 | 83% | 188 | |
+| 80,000, for 8 s | 0.3 of the rate | 4 | 87% | 180 | 424, 420 ms |
+| 60,000, for 15 s | All | 4 | 48% | 147 | 282, 369 ms |
+
+- At the full rate, one client had half of its link for 3.5 s, and about 90% afterwards. The busy servers of its region gave the bulk lane little, and `us` sent the largest shares.
+- The last row misses the target of 20%. The machine's CPU was 48% busy alone and 83% beside, partly with other work, and the p50 of small reads rose from 24 to 30 ms. So that run does not separate the links from the host.

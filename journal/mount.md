@@ -37,6 +37,18 @@ The separate machine was slower: 4.3 to 13.2 s for 1 GiB, so the target is misse
 The cause is not established. Every 128 KiB needs two wake-ups, which are slow there: a new mount with all bytes cached took 0.9 to 4.1 s, and rclone's 2.8 to 7.0 s, against 0.7 and 1.6 s on the shared machine.
 A reader that waits for one late piece catches up only at that rate. `get` of the same data set varies from 3.4 to 5.6 s with the seed, which selects the holders.
 
+A later trace showed the cause on a quiet machine. A read-ahead of 256 MiB is 0.6 s of the link, less than the first piece from the next region takes, so distant holders sent late and little.
+They were also given the very next pieces, for which the reader then waited. The read-ahead is now up to 512 MiB, and a slower holder takes [later parts](../docs/design/bulk-reads.md#assignment).
+
+| Seconds for 1 GiB, with the start of the mount | |
+|---|---|
+| Separate, seeds 9411 to 9413: b6678335 | 4.80, 3.71, 3.85 |
+| 3da135be, which also has [fewer connections](bulk-downloads.md#where-the-time-of-a-large-file-goes) | 3.68, 3.56, 3.94 |
+| The same, but every holder takes its oldest parts | 3.57, 3.61, 4.95 |
+| Shared, without later parts and with a margin of 2: 256 MiB; 512 MiB | 5.24, 5.43; 3.69, 4.03 |
+
+The old commit was much faster than in the six runs above, so most of their excess was the host's.
+
 ## Walks
 
 `find` over 20,000 chunks in 650 directories waited one round trip for each directory. A snapshot now scans the manifest ahead after three listings in ascending order,
@@ -59,8 +71,15 @@ Shared, 1 GiB with `dd bs=1M`, in seconds:
 
 **What stands in the way.** FUSE has no large folios on these kernels, so even a hit in the page cache has about 50 to 65% of ext4's rate. It equals that of tmpfs, which has small pages too.
 Passthrough would give all of it, but needs `CAP_SYS_ADMIN` and one backing file for each file, and the content cache is a ring.
-Storing cached pieces into the kernel from several threads should bring a new mount near the four readers' time. It was not built: it is a second read-ahead, can race with a retirement, and still ends below 80%.
+The kernel would also read that file without the cache's checksum, so damage would become a wrong byte. A splice skips the checksum too.
+
+Two ways to fill the kernel's pages from several threads were rejected:
+
+| | Why |
+|---|---|
+| `FUSE_NOTIFY_STORE`, on paper | It locks each page uninterruptibly. A process that is killed while it waits for a page of a pending read could never exit |
+| The process calls `FADV_WILLNEED` on its own mount, up to 16 MiB ahead (e35d4ccb, removed) | Shared, two runs against one: a new mount took 0.47 and 0.43 s against 0.73, and from the disk 1.30 and 1.87 against 1.15. A cold read took 4.7 and 5.2 s against 4.1, probably because unordered requests split its run |
 
 ## Not tested
 
-Every mount was made by root, through `fusermount3`: `/dev/fuse` had mode 0600. For another user only the refusal was seen, and a read through `--allow-other`. The Slurm script ran under bash, without Slurm.
+Every mount was made by root, through `fusermount3`: `/dev/fuse` had mode 0600. It still has, so an unprivileged user cannot open it here. For another user only the refusal was seen, and a read through `--allow-other`. The Slurm script ran under bash, without Slurm.
