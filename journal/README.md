@@ -237,6 +237,7 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 | [soak](soak.md) | The soak |
 | [soak-after-fixes](soak-after-fixes.md) | The soak fails after the fixes |
 | [soak-under-format-4](soak-under-format-4.md) | The soak under format 4 |
+| [soak-and-cold-clients](soak-and-cold-clients.md) | The soak, and clients that start in a partition |
 | [history-load-runs](history-load-runs.md) | Five runs of the history load |
 | [power-loss-runs](power-loss-runs.md) | Power loss and device errors on real file systems |
 | [admitted-limits-runs](admitted-limits-runs.md) | Runs for the admitted limits |

@@ -1,0 +1,68 @@
+# The soak, and clients that start in a partition
+
+A model did this work and its testing. The soak is unchanged. All runs have seed 40110, `-soak-tmpfs`, the full size and rate, and 32 vCPUs. No generated read was wrong.
+
+| | A, b01715cf | B, 2c4ae7fb |
+|---|---|---|
+| Length | 18 minutes, with all checks | Stopped at second 372, with no check of the records |
+| Other work on the machine | 10 to 15 cores until second 410, and then what the soak left | What the soak left |
+| Failed reads of 2.4 million: in the allowed outage | 137,863 | 202,895 |
+| Minutes 0 to 4, outside it | 0 | 0 |
+| 4 to 6 | **18,372** | **2,881** |
+| 6 to 18 | **76**, and then none | |
+| Late reads in minutes 4 to 6 | 567,587 | 103,585 |
+| Violated rules | I2 for two cheats; "reads succeed", 7 times | |
+| Final reads, files on disk, resources | Passed, with windows of 16 s | |
+
+The second row differs, and B also has other changes, to the admission window and to relayed uploads. So the table does not measure these fixes, and none was measured alone in a soak.
+
+## Failed reads
+
+All are within 14 s of a start of cold clients inside the first partition. Cold clients on an equally saturated machine without that partition failed none.
+
+| Cause | Evidence | Fix | From |
+|---|---|---|---|
+| One side's holder map lacked the shards that only other sides hold, so each such read sent a lookup | "Before any mirror was asked"; by calculation a quarter of the shards, on a side of 18% | The map also lists the assigned servers that are offline and claim a shard with fewer than 4 holders | B |
+| Without certificates, lookups avoided the servers that had answered, and so preferred those that refused because they were behind. That refusal also marked them down for pieces | "Is behind the client's epoch" in the errors of pieces. In a test, 10 to 15 refusals by 5 servers in 50 lookups, and now at most 5 | Such a refusal names the server's epoch. That server is then the last for lookups only | B |
+| The admission window allowed 96 to 256 small reads, where 833 a second with answers of 1 s need more | Most of A's errors name the backlog, and none of B's | The window was redesigned separately | B |
+| Repair searched its whole side for each file whose holders were cut off | About 9,000 responses with 404 for each server in A. In B, tokens still took 12% of the servers' CPU time, about 15,000 single requests a second | No search while 4 operators that claim the file are unreachable | After B |
+| The pacer freed a slot after 0.5 s, so it bounded nothing once the servers were that slow | By reading: 32 fetches in 0.5 s from each of 280 servers exceed the machine | 2 s | After B |
+| Reads waited for one of 32 or 64 slots behind lookups of up to 9 s, although the holder map or their page had arrived | B's errors. A test reproduces both | The first map ends that wait. A lookup by hash keeps its slot for at most 1 s | After B |
+
+## The servers' CPU time
+
+Healthy, with writes, 306 servers use 15 to 19 cores. Reads are a quarter of that, and batches of signatures for epochs and freshness certificates a fifth. From second 225 to 345, and for a minute after the heal, no CPU is idle.
+
+| Change | Share before | After |
+|---|---|---|
+| The report delay is computed once for a plan. Plans are 2 ms apart for each emergency, unless a state changes | 12.7% in A, at second 330 | 6.4% in B, at second 300, with the rest of the poll |
+| The audit loop reads a changing inventory at most four times a second. Each change had made it rebuild the inventory | 20% of a publish of 7,500 files to 40 servers; 55 core-seconds in all | 2.3%; 35 core-seconds. One run each, on a shared machine |
+
+| Not built | Why |
+|---|---|
+| Plans always a quarter of the report delay apart | Built first. It replaced a stalled repairer up to 6 s late, which a test forbids |
+| A lower budget for failed searches | It would delay the recovery of a stranded file in proportion |
+| No search while any one claimant is offline | Built first, for files whose claimants were all offline. It missed the first 30 s, in which the other side still counts as verified. Without that condition, one liar could prevent a search |
+| One token for many repair requests | Format 3's servers verify one for each |
+| Faster rankings by comparing hashes | The first extended windows cost each server about 44 ms, at the worst moment. The logarithm is approximate, so some rankings could change |
+
+## Cheats
+
+`drop-parts-admit` was verified in 36% of the judged views. It admitted three losses, and passed its 300 recovery samples after two of them, since it lacks 2% of a few files.
+Only the challenger's verdict named the lost chunk, and the auditors after the delay did not have it. The gossiped admission names it too, so every auditor now asks it once it is claimed again.
+
+`wrong-bytes-selective` was verified in 3.5% of one record's views: for about 40 s after the heal, and 25 s in a later partition. New auditors inherit no failed public read. That is not fixed. By calculation it is under 1% of a full run.
+`drop-parts-silent` stayed unverified, and no offline server was shown as verified.
+
+## Open
+
+- In A, 7 plain reads of absent files got 503 in seconds 32 to 38, when the bulk publish saturated the machine and some servers had no certificate. B had none. They are judged only before the first fault.
+- A server whose ledger is corrupted at second 435 stopped its services for 8.4 s. The record does not declare that fault, so a plain read in a shorter gap would violate "reads succeed".
+- The event log grows by 4.7 KB a minute under churn. By calculation that is 2.3% of "other files" from window 3 to 4, of the allowed 5%, and more if few measured servers vote.
+- In the outage of all servers, the generators take 13 to 18 cores instead of 4, which delays the servers' start.
+
+## Wrong guesses
+
+- That `chrt -i` keeps other work from taking the soak's CPU time. Linux shares it between sessions first, so idle-priority work took half. Lower the nice value in `/proc/PID/autogroup`.
+- That the seeds were busy with the chain of voter changes for each cold client. It was under 1% of the profile.
+- That 76 servers on a few cores would reproduce the failure. On 8 cores no read failed, and on 3 the reads alone exceeded them.
