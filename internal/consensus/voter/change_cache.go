@@ -38,6 +38,8 @@ type cachedChange struct {
 	transferSlot chan struct{}
 	// slowTransferCount is the number of copies that have held transferSlot until its timeout.
 	slowTransferCount atomic.Int32
+	// isBroadcast is set once a voter has claimed that a quorum holds the change.
+	isBroadcast atomic.Bool
 	// replicas is guarded by the replicator's mutex.
 	replicas replicaState
 }

@@ -27,6 +27,8 @@ const (
 	// MethodSubmitByHash is MethodBulkSubmit with a hash in place of the change. It fails unless the receiver has cached that,
 	// and returns nothing if the receiver refuses it.
 	MethodSubmitByHash = "voter.submit-by-hash/1"
+	// MethodSubmitBroadcast is MethodSubmitByHash from a voter which claims that a quorum has cached the change.
+	MethodSubmitBroadcast = "voter.submit-broadcast/1"
 	// MethodQueryChanges takes the hashes of changes that the sender has cached, and returns one byte for each: 1 if that change is cached, and otherwise 0.
 	MethodQueryChanges = "voter.query-changes/1"
 	// MethodReplicate takes a [SubmitRequest] from a voter, and caches its change without submitting it.
@@ -77,8 +79,9 @@ func (s *Service) registerHandlers() {
 	network.Handle(MethodBulkSubmit, bulk(changeset.MaxChangeBytes+envelopeBytes), s.handleSubmit)
 	network.Handle(MethodReplicate, bulk(changeset.MaxChangeBytes+envelopeBytes), s.handleReplicate)
 	network.Handle(MethodCompactProposal, high(epoch.MaxControlBytes), s.handleCompactProposal)
-	// These two have the normal priority, so that they wait for no change on the same link.
-	network.Handle(MethodSubmitByHash, transport.Options{MaxBytes: envelopeBytes}, s.handleSubmitByHash)
+	// These three have the normal priority, so that they wait for no change on the same link.
+	network.Handle(MethodSubmitByHash, transport.Options{MaxBytes: envelopeBytes}, s.newSubmitByHashHandler(false))
+	network.Handle(MethodSubmitBroadcast, transport.Options{MaxBytes: envelopeBytes}, s.newSubmitByHashHandler(true))
 	network.Handle(MethodQueryChanges, transport.Options{}, s.replicator.answerQuery)
 	// A delegated change waits for a whole epoch, so it must not hold the budget of votes.
 	network.Handle(MethodDelegate, bulk(epoch.MaxInlineBytes), s.handleDelegate)

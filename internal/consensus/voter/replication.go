@@ -92,11 +92,11 @@ func (r *replicator) getReplicas(cached *cachedChange) *replicaState {
 	return &cached.replicas
 }
 
-// isHeldByQuorum is false for a nil cached.
+// isHeldByQuorum is false for a nil cached. It trusts the claim of a broadcast only until a large proposal has timed out.
 func (r *replicator) isHeldByQuorum(cached *cachedChange) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return cached != nil && hasQuorum(r.ledger.Current().Voters, cached.replicas.isHeld)
+	return cached != nil && ((cached.isBroadcast.Load() && !time.Now().Before(r.activeUntil)) || hasQuorum(r.ledger.Current().Voters, cached.replicas.isHeld))
 }
 
 // isInProgress reports whether a proposal of cached waits for copies. Once a quorum has one, it waits half

@@ -13,10 +13,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/epoch"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
 )
 
-// expansionBytesPerSecond bounds the change sets that one voter's compact proposals expand to.
-const expansionBytesPerSecond = 2 * changeset.MaxSetBytes
+const (
+	// expansionBytesPerSecond bounds the change sets that one voter's compact proposals expand to.
+	expansionBytesPerSecond = 2 * changeset.MaxSetBytes
+	copyPollInterval        = 20 * time.Millisecond
+)
 
 var errChangeNotCached = errors.New("the change is not cached")
 
@@ -51,18 +55,24 @@ func (s *Service) cacheChange(entry *poolEntry) *cachedChange {
 	return cached
 }
 
-func (s *Service) handleSubmitByHash(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
-	request, err := signing.Decode[submitByHashRequest](data)
-	if err != nil {
-		return nil, err
+// newSubmitByHashHandler returns the handler of [MethodSubmitByHash] or, with isBroadcast, of [MethodSubmitBroadcast].
+func (s *Service) newSubmitByHashHandler(isBroadcast bool) transport.Handler {
+	return func(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
+		request, err := signing.Decode[submitByHashRequest](data)
+		if err != nil {
+			return nil, err
+		}
+		cached := s.cache.findChange(request.Hash)
+		if cached == nil {
+			return nil, errChangeNotCached
+		}
+		if isBroadcast && slices.Contains(s.config.Ledger.Current().Voters, from) {
+			cached.isBroadcast.Store(true)
+		}
+		// After an error the sender transfers the change, so a refusal is an empty response instead.
+		response, _ := s.serveSubmission(ctx, from, SubmitRequest{Epoch: request.Epoch, Change: cached.change}, cached.byteCount)
+		return response, nil
 	}
-	cached := s.cache.findChange(request.Hash)
-	if cached == nil {
-		return nil, errChangeNotCached
-	}
-	// After an error the sender transfers the change, so a refusal is an empty response instead.
-	response, _ := s.serveSubmission(ctx, from, SubmitRequest{Epoch: request.Epoch, Change: cached.change}, cached.byteCount)
-	return response, nil
 }
 
 func (s *Service) handleReplicate(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
@@ -111,7 +121,7 @@ func (s *Service) listProposableEntries() []*poolEntry {
 // sendCompactProposal sends this voter's large proposal to every voter, with hashes in place of the
 // changes that a quorum holds. It sends nothing and returns false if the other changes are too large.
 func (s *Service) sendCompactProposal(message *epoch.Message) bool {
-	if !s.replicator.isEnabled() {
+	if !s.replicator.isEnabled() && !slices.ContainsFunc(s.cache.listChanges(), s.replicator.isHeldByQuorum) {
 		return false
 	}
 	set, err := signing.Decode[changeset.Set](message.ChangeSet)
@@ -139,13 +149,15 @@ func (s *Service) sendCompactProposal(message *epoch.Message) bool {
 	return true
 }
 
-// handleCompactProposal drops a proposal that it cannot expand. The machine then fetches the change set.
+// handleCompactProposal drops a proposal that it cannot expand within a round timeout. The machine then fetches the change set.
 func (s *Service) handleCompactProposal(ctx context.Context, from signing.PublicKey, data []byte) ([]byte, error) {
 	compact, err := signing.Decode[compactProposal](data)
 	if err != nil {
 		s.metrics.invalidMessages.Inc()
 		return nil, err
 	}
+	waitCtx, cancel := context.WithTimeout(ctx, s.config.Policy.RoundTimeout)
+	defer cancel()
 	set, byteCount := make(changeset.Set, len(compact.Parts)), len(data)
 	for index, part := range compact.Parts {
 		if part.Change != nil {
@@ -156,8 +168,10 @@ func (s *Service) handleCompactProposal(ctx context.Context, from signing.Public
 			return nil, fmt.Errorf("%w: part=%d has neither a hash nor a change", epoch.ErrInvalidMessage, index)
 		}
 		cached := s.cache.findChange(*part.Hash)
-		if cached == nil {
-			return nil, errChangeNotCached
+		for ; cached == nil; cached = s.cache.findChange(*part.Hash) { // The copy of a distant or slow voter is still in transit.
+			if wakeup.Sleep(waitCtx, copyPollInterval) != nil {
+				return nil, errChangeNotCached
+			}
 		}
 		set[index], byteCount = cached.change, byteCount+cached.byteCount
 	}

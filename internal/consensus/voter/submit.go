@@ -92,7 +92,9 @@ type submission struct {
 	requestEpoch uint64
 	request      []byte
 	// cached is nil unless the change is a large publication.
-	cached     *cachedChange
+	cached *cachedChange
+	// broadcast is zero unless this server has sent the change to all voters.
+	broadcast  broadcast
 	checkCount int
 	// isCheckSkipped is set if the change was not checked in the newest epoch, and isCheckDue if it must be.
 	isCheckSkipped, isCheckDue bool
@@ -162,7 +164,7 @@ func (u *submission) searchNewEpochs() uint64 {
 	return 0
 }
 
-// checkQuorum runs checkRemainingQuorum and encodes the request, at first and after each change of voters.
+// checkQuorum runs checkRemainingQuorum and encodes the request, at first and after each change of voters. It broadcasts a new large publication.
 func (u *submission) checkQuorum(ctx context.Context) error {
 	state := u.service.config.Ledger.Current()
 	if u.request != nil && !hasVoterChangeSince(state, u.change, u.requestEpoch) {
@@ -173,7 +175,11 @@ func (u *submission) checkQuorum(ctx context.Context) error {
 	}
 	u.requestEpoch, u.request = state.Header.Epoch, signing.Encode(SubmitRequest{Epoch: state.Header.Epoch, Change: u.change})
 	if s := u.service; u.cached == nil && isLargePublication(u.change, len(u.request)) {
+		isNew := s.cache.findChange(u.hash) == nil
 		u.cached = s.cacheChange(newPoolEntry(u.change, u.change.Files.GetLastValidEpoch(), len(u.request), s.key, state.Members.FindAccount(s.key)))
+		if isNew && !s.replicator.isEnabled() && canBroadcast(state, s.key, len(u.request)) {
+			u.broadcast = broadcastChange(ctx, s.config.Network, state, s.key, u.request, &u.calls)
+		}
 	}
 	clear(u.sentEpochs)
 	return nil
@@ -223,9 +229,9 @@ func (u *submission) forwardUntil(ctx context.Context, ledgerChanged <-chan stru
 }
 
 // getTargetCount returns how many proposers get the change. A paused one looks reachable, so
-// a small change goes to several at once, and each retry doubles their number.
+// a small change or a hash goes to several at once, and each retry doubles their number.
 func (u *submission) getTargetCount(retryCount int) int {
-	if len(u.request) > epoch.MaxInlineBytes {
+	if len(u.request) > epoch.MaxInlineBytes && !u.broadcast.hasQuorum {
 		return 1 + retryCount
 	}
 	return lookaheadCount << min(retryCount, maxRetryShift-1)
@@ -287,21 +293,27 @@ func (u *submission) sendRequest(ctx context.Context, voter signing.PublicKey, r
 	if u.cached == nil {
 		return network.Call(ctx, voter, MethodBulkSubmit, request)
 	}
-	submitByHash := func(fallback func() ([]byte, error)) ([]byte, error) {
-		response, err := network.Call(ctx, voter, MethodSubmitByHash, signing.Encode(submitByHashRequest{Epoch: requestEpoch, Hash: u.hash}))
+	submitByHash := func(method string, fallback func() ([]byte, error)) ([]byte, error) {
+		response, err := network.Call(ctx, voter, method, signing.Encode(submitByHashRequest{Epoch: requestEpoch, Hash: u.hash}))
 		if _, isRemote := errors.AsType[*transport.RemoteError](err); isRemote {
-			return fallback() // The voter lacks the change.
+			return fallback() // The voter lacks the change or the method.
 		}
 		return response, err
 	}
 	sendChange := func() ([]byte, error) { return network.Call(ctx, voter, MethodBulkSubmit, request) }
-	return submitByHash(func() ([]byte, error) {
-		if len(u.cached.transferSlot) == 0 {
-			return u.cached.runTransfer(ctx, sendChange)
-		}
-		// The voter may receive a copy while this one waits.
-		return u.cached.runTransfer(ctx, func() ([]byte, error) { return submitByHash(sendChange) })
-	})
+	submitChange := func() ([]byte, error) {
+		return submitByHash(MethodSubmitByHash, func() ([]byte, error) {
+			if len(u.cached.transferSlot) == 0 {
+				return u.cached.runTransfer(ctx, sendChange)
+			}
+			// The voter may receive a copy while this one waits.
+			return u.cached.runTransfer(ctx, func() ([]byte, error) { return submitByHash(MethodSubmitByHash, sendChange) })
+		})
+	}
+	if u.broadcast.waitForCopy(ctx, voter); u.broadcast.hasQuorum {
+		return submitByHash(MethodSubmitBroadcast, submitChange)
+	}
+	return submitChange()
 }
 
 func (u *submission) callVoter(ctx context.Context, voter signing.PublicKey, requestEpoch uint64, request []byte) {
