@@ -125,6 +125,7 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 | [publishing](publishing.md) | Publishing: uploads, receipts and submission | Current, except for sending every copy: see [upload-relay](upload-relay.md) |
 | [publishing-over-real-links](publishing-over-real-links.md) | Publishing over real links | Current, except for sending every copy: see [upload-relay](upload-relay.md) |
 | [upload-relay](upload-relay.md) | Uploading each byte once | Current |
+| [publishing-at-the-limit](publishing-at-the-limit.md) | The timeline of a large publish: striped pushes, divided jobs and broadcast changes | Current |
 | [batch-windows](batch-windows.md) | Separate windows for uploads and submissions | Current |
 | [stranded-file](stranded-file.md) | A saved file on servers that nobody asks | Current |
 | [reading-the-source-once](reading-the-source-once.md) | Reading a source once, and not at all if it is unchanged | Current |

@@ -205,6 +205,7 @@ func (p *publication) uploadAndCertify(ctx context.Context, save *batchSave) err
 		return err
 	}
 	batch.Substitution = save.substitution
+	p.routing.prepareBatch(ctx, p.client.Downloader, &batch)
 	return batch.Run(ctx, certify)
 }
 

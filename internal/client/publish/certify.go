@@ -56,7 +56,7 @@ func (p *Publisher) certifyPublication(ctx context.Context, pending *draft, rece
 	files := changeset.SignPublication(p.key, c.ArchiveID, epoch, pending.body)
 	files.Receipts = receipts
 	return submitChange(ctx, c, changeset.Change{Files: files}, submitOptions{
-		timeout: p.Timeout + pending.extraTimeout, link: &p.uplink, retryCount: &pending.retryCount,
+		timeout: p.Timeout + pending.extraTimeout, link: &p.uplink, routing: &p.routing, endsStage: pending.extraTimeout > 0, retryCount: &pending.retryCount,
 		verifier: &publicationVerifier{client: c, key: p.key, draft: pending, hash: files.HashPublication(), files: files},
 	})
 }

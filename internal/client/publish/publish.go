@@ -64,7 +64,8 @@ type Publisher struct {
 	directory      map[identity.PublicKey]download.Mirror
 	directoryTime  time.Time
 
-	poller epochPoller
+	routing routing
+	poller  epochPoller
 	// refreshMutex lets the transfers of a batch share one poll.
 	refreshMutex sync.Mutex
 }

@@ -114,6 +114,7 @@ func (p *publication) uploadSpeculatively(ctx context.Context, items []upload.It
 	tasks.Go(func() { isConfirmed() })
 	batch := p.newBatch(p.members, *directory, items)
 	batch.FailsOnStall = true
+	p.routing.prepareBatch(ctx, p.client.Downloader, &batch)
 	err := batch.Run(ctx, func(receipts []changeset.AttachedReceipt) error {
 		if !isConfirmed() {
 			return errSpeculationFailed

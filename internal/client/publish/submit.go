@@ -73,7 +73,10 @@ type submitOptions struct {
 	// timeout starts when the change has been sent.
 	timeout time.Duration
 	// link has the uploads that run beside the change.
-	link *upload.Link
+	link    *upload.Link
+	routing *routing
+	// endsStage is set for a small change that takes long to apply.
+	endsStage bool
 	// retryCount is incremented after each attempt without an outcome.
 	retryCount *atomic.Int64
 }
@@ -98,7 +101,9 @@ type submission struct {
 
 // CertifyChange submits change, which is no publication, until HasEffect confirms it.
 func CertifyChange(ctx context.Context, c *session.Client, change changeset.Change, hasEffect effectVerifier) error {
-	return submitChange(ctx, c, change, submitOptions{hasEffect, defaultCertifyTimeout, &upload.Link{}, new(atomic.Int64)})
+	return submitChange(ctx, c, change, submitOptions{
+		verifier: hasEffect, timeout: defaultCertifyTimeout, link: &upload.Link{}, routing: &routing{}, retryCount: new(atomic.Int64),
+	})
 }
 
 // submitChange submits change until the verifier of options has its outcome, or several servers have rejected it.
@@ -114,13 +119,21 @@ func submitChange(ctx context.Context, c *session.Client, change changeset.Chang
 	plan := session.AskPlan{
 		ExpectedDuration: c.Genesis.Policy.RoundTimeout + time.Duration(byteCount)*time.Second/expectedChangeBytesPerSecond,
 	}
+	if sender.isLarge() || options.endsStage {
+		plan.Preferred = options.routing.getSubmitter()
+	}
 	var rejectionEpoch atomic.Pointer[uint64]
 	var rejectionText string
 	for retryCount := 0; ; retryCount++ {
 		delay := backoff.ComputeDelay(session.FirstRetryDelay, session.MaxRetryDelay, retryCount)
 		plan.IsRandom = sender.isLarge() && retryCount > 0 // A random server may have a slow link, over which it forwards the change.
 		s := &submission{client: c, sender: sender, change: change, verifier: options.verifier, rejectionEpoch: &rejectionEpoch}
-		outcome, err := session.AskFirst(submitContext, c, plan, s.submitTo)
+		outcome, err := session.AskFirst(submitContext, c, plan, func(ctx context.Context, target *session.Server) (outcome, err error) {
+			if plan.Preferred != nil && target.URL != plan.Preferred.URL {
+				options.routing.hasSubmitterFailed.Store(true)
+			}
+			return s.submitTo(ctx, target)
+		})
 		if isFinal, rejection := s.getRejection(); err != nil && isFinal {
 			outcome = rejection
 		} else if rejection != nil {

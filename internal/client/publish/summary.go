@@ -8,8 +8,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
-// singleLimits bound a call that is one publication. More content than one batch has could outlast its receipts.
-var singleLimits = batchLimits{changeset.GetMaxOperationCount(&membership.Membership{Format: membership.LatestFormat}), maxChangeOperationBytes, streamingLimits.contentBytes}
+// singleLimits bound a call that is one publication. Its content is what the first batches of a stage would upload together.
+var singleLimits = batchLimits{changeset.GetMaxOperationCount(&membership.Membership{Format: membership.LatestFormat}), maxChangeOperationBytes, minBatchWindow * streamingLimits.contentBytes}
 
 // planSummary is what a call keeps of a plan, in bounded memory.
 type planSummary struct {

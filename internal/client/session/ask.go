@@ -40,8 +40,8 @@ type AskPlan struct {
 	Waits bool
 	// relayLifetime is set for the lookup of a read that can use the whole file.
 	relayLifetime context.Context
-	// preferred, if set, is asked first, unless the user has named a server.
-	preferred *download.Mirror
+	// Preferred, if set, is asked first, unless the user has named a server.
+	Preferred *download.Mirror
 }
 
 // needsSeeds reports whether the request compares or merges unsigned answers. Those count only if they are

@@ -35,9 +35,9 @@ func (c *Client) PlanRelay(lifetime context.Context, plan *AskPlan, reference, p
 	var region string
 	key := sha256.Sum256([]byte(reference)) // All readers of a region choose the same cache for it.
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-		plan.preferred, region = scheduler.FindRelay(time.Now(), key, likelyHolders), scheduler.Region()
+		plan.Preferred, region = scheduler.FindRelay(time.Now(), key, likelyHolders), scheduler.Region()
 	})
-	if plan.preferred == nil {
+	if plan.Preferred == nil {
 		plan.relayLifetime = nil
 		return
 	}
@@ -48,7 +48,7 @@ func (c *Client) PlanRelay(lifetime context.Context, plan *AskPlan, reference, p
 // seed is verified, so one is asked only while its answer is also the only source of the holders.
 // A hedge asks for none: the reader's own link may be what delays the first response.
 func (c *Client) mayRelay(plan AskPlan, mirror *download.Mirror) bool {
-	if plan.relayLifetime == nil || (plan.preferred != nil && plan.preferred.URL != mirror.URL) {
+	if plan.relayLifetime == nil || (plan.Preferred != nil && plan.Preferred.URL != mirror.URL) {
 		return false
 	}
 	return mirror.Verified && (mirror.ID != signing.PublicKey{} || c.Holders.Load() == nil)

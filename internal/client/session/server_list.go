@@ -134,8 +134,8 @@ func (l *serverList) planLookup(plan AskPlan) download.Lookup {
 		}
 	}
 	lookup.MayRelay = plan.relayLifetime != nil
-	if plan.preferred != nil && l.preferredURL == "" {
-		lookup.Mirrors, lookup.PreferredURL = append([]download.Mirror{*plan.preferred}, lookup.Mirrors...), plan.preferred.URL
+	if plan.Preferred != nil && l.preferredURL == "" {
+		lookup.Mirrors, lookup.PreferredURL = append([]download.Mirror{*plan.Preferred}, lookup.Mirrors...), plan.Preferred.URL
 	}
 	if plan.IsRandom {
 		lookup.Mirrors, lookup.PreferredURL = []download.Mirror{l.Seeds[rand.IntN(len(l.Seeds))]}, ""

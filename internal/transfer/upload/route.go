@@ -21,6 +21,7 @@ const (
 	assumedLinkMbit = 100
 	// A transfer is predicted to spend setupRoundTripCount round trips on its requests and on slow start.
 	setupRoundTripCount = 4
+	unmeasuredRoundTrip = 200 * time.Millisecond
 	// connectionWindowBytes is what one connection carries in a round trip.
 	connectionWindowBytes = 3 << 20
 	// A job reads from at most maxTreeServerCount sources at once, and asks each for many objects below maxSharedRequestBytes in one
@@ -28,9 +29,10 @@ const (
 	maxTreeServerCount, maxSharedRequestBytes = 32, 2 << 20
 )
 
-func (b Batch) isWorthRelaying() bool {
+// IsWorthRelaying reports whether the holders of a batch with items pass them on.
+func IsWorthRelaying(items []Item) bool {
 	savedBytes := int64(0)
-	for _, item := range b.Items {
+	for _, item := range items {
 		savedBytes += item.Object.Size - offerBytesPerItem
 	}
 	return savedBytes > minRelayedBytes
@@ -43,12 +45,14 @@ type router struct {
 	loads []serverLoad
 	// linkMbits is by server index. The rate of a server that has stalled in this batch is divided by lagFactor.
 	linkMbits []int
-	// pushes and relays are the new transfers.
-	pushes, relays map[placement.ServerIndex]*transfer
+	// pushes, relays and spareRelays are the new transfers. neededBytes has the size of each of relays.
+	pushes, relays, spareRelays map[placement.ServerIndex]*transfer
+	neededBytes                 []int64
 }
 
 func (c *collector) newRouter() *router {
 	r := &router{collector: c, pushes: map[placement.ServerIndex]*transfer{}, relays: map[placement.ServerIndex]*transfer{}}
+	r.spareRelays, r.neededBytes = map[placement.ServerIndex]*transfer{}, make([]int64, len(c.Members.Servers))
 	for _, server := range c.Members.Servers {
 		r.loads, r.linkMbits = append(r.loads, c.Link.loads.getLoad(server.Key)), append(r.linkMbits, cmp.Or(server.LinkMbit, assumedLinkMbit))
 	}
@@ -59,12 +63,15 @@ func (c *collector) newRouter() *router {
 }
 
 func (c *collector) getRoundTrip(server placement.ServerIndex) time.Duration {
-	return c.findRoundTrip(c.Members.Servers[server].Region)
+	return findRoundTrip(c.Distances, c.Members.Servers[server].Region)
 }
 
-// findRoundTrip takes a region that has not been measured for the farthest one.
-func (c *collector) findRoundTrip(region string) (roundTrip time.Duration) {
-	for _, distance := range c.Distances {
+// findRoundTrip takes a region that has not been measured for the farthest one, and a named one for another continent.
+func findRoundTrip(distances []protocol.Distance, region string) (roundTrip time.Duration) {
+	if region != "" && len(distances) > 0 {
+		roundTrip = unmeasuredRoundTrip
+	}
+	for _, distance := range distances {
 		if distance.Region == region {
 			return distance.RoundTrip
 		}
@@ -75,6 +82,11 @@ func (c *collector) findRoundTrip(region string) (roundTrip time.Duration) {
 
 func computeTransferTime(byteCount int64, linkMbit int) time.Duration {
 	return time.Duration(float64(byteCount) * 8 / float64(linkMbit) * float64(time.Microsecond))
+}
+
+// PredictWindowTime returns the time in which one connection carries its window to a server with region and linkMbit.
+func PredictWindowTime(distances []protocol.Distance, region string, linkMbit int) time.Duration {
+	return max(findRoundTrip(distances, region), computeTransferTime(connectionWindowBytes, linkMbit))
 }
 
 // getSourceMbit returns the rate that other holders can expect from server.
@@ -93,7 +105,7 @@ func (r *router) sortFeeders(index int, holders []placement.ServerIndex) []place
 		if r.loads[server].isSuspect {
 			return math.MaxInt64
 		}
-		return max(r.getRoundTrip(server), computeTransferTime(connectionWindowBytes, r.linkMbits[server]))
+		return PredictWindowTime(r.Distances, r.Members.Servers[server].Region, r.linkMbits[server])
 	}
 	offered := r.states[index].offered
 	return slices.SortedFunc(slices.Values(holders), func(left, right placement.ServerIndex) int {
@@ -149,18 +161,27 @@ func (r *router) listWaitingServers(index int) []placement.ServerIndex {
 	})
 }
 
-// linkHolders makes holders a tree behind origins, fast links first and then near ones. Each gets its parent as its first source, and
+// linkHolders makes holders a tree behind origins: those that its quorum needs first, and then by link and distance. Each gets its parent as its first source, and
 // then the others, since any of them may become the feeder. Once the item has a receipt, or if a tree may deadlock, each reads from an origin.
 func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex) {
-	slices.SortStableFunc(holders, func(left, right placement.ServerIndex) int {
-		return cmp.Or(r.getSourceMbit(right)-r.getSourceMbit(left), cmp.Compare(r.getRoundTrip(left), r.getRoundTrip(right)))
-	})
+	needed, spare := divideHolders(r, index, holders, r.rule.OperatorCount-len(origins))
+	for _, group := range [][]placement.ServerIndex{needed, spare} { // They are parts of holders.
+		slices.SortStableFunc(group, func(left, right placement.ServerIndex) int {
+			return cmp.Or(r.getSourceMbit(right)-r.getSourceMbit(left), cmp.Compare(r.getRoundTrip(left), r.getRoundTrip(right)))
+		})
+	}
 	successors := r.sortFeeders(index, slices.Concat(holders, r.listWaitingServers(index)))
-	mayDeadlock := len(r.Members.Servers) > maxTreeServerCount && r.Items[index].Object.Size < maxSharedRequestBytes
+	isSmall := r.Items[index].Object.Size < maxSharedRequestBytes
+	mayDeadlock := isSmall && len(r.Members.Servers) > maxTreeServerCount
 	for position, server := range holders {
 		var sources []uint32
 		candidates, upstream := slices.Concat(origins, successors), origins
-		if len(r.states[index].signerServers) == 0 && !mayDeadlock {
+		// A parent in another region would have the last small objects seconds after the feeder.
+		isSameRegion := func(other placement.ServerIndex) bool {
+			return r.Members.Servers[other].Region == r.Members.Servers[server].Region
+		}
+		isUrgent := isSmall && position < len(needed) && len(origins) > 0 && !slices.ContainsFunc(holders[:position], isSameRegion)
+		if len(r.states[index].signerServers) == 0 && !mayDeadlock && !isUrgent {
 			upstream = slices.Concat(origins, holders[:position])
 		}
 		if len(upstream) > 0 {
@@ -171,7 +192,11 @@ func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex
 				sources = append(sources, uint32(source))
 			}
 		}
-		t := r.addItem(r.relays, server, index)
+		transfers := r.relays
+		if position >= len(needed) {
+			transfers = r.spareRelays
+		}
+		t := r.addItem(transfers, server, index)
 		t.sources = append(t.sources, sources)
 	}
 }
@@ -202,11 +227,11 @@ func (r *router) addItem(transfers map[placement.ServerIndex]*transfer, server p
 
 // startTransfers starts the pushes first, since the others wait for them.
 func (r *router) startTransfers(ctx context.Context, isRetry bool) {
-	for _, whole := range slices.Concat(slices.Collect(maps.Values(r.pushes)), slices.Collect(maps.Values(r.relays))) {
+	for _, whole := range slices.Concat(stripePushes(r), slices.Collect(maps.Values(r.relays)), slices.Collect(maps.Values(r.spareRelays))) {
 		for start := 0; start < len(whole.itemIndexes); start += protocol.MaxUploadObjects {
 			end := min(start+protocol.MaxUploadObjects, len(whole.itemIndexes))
 			t := &transfer{batch: r.collector, server: whole.server, mirror: whole.mirror, itemIndexes: whole.itemIndexes[start:end], isRetry: isRetry}
-			if t.predictedDuration = time.Duration(r.rule.OperatorCount) * setupRoundTripCount * r.findRoundTrip(""); r.Members.Servers[t.server].LinkMbit > 0 {
+			if t.predictedDuration = time.Duration(r.rule.OperatorCount) * setupRoundTripCount * findRoundTrip(r.Distances, ""); r.Members.Servers[t.server].LinkMbit > 0 {
 				t.predictedDuration += computeTransferTime(r.loads[t.server].byteCount, r.linkMbits[t.server])
 			}
 			if whole.sources != nil {

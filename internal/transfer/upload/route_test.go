@@ -52,6 +52,10 @@ func TestLargeBatchTakesFastLinksFirstAndReturnsToNoRegion(t *testing.T) {
 	})
 }
 
+func listJobs(a assignment) []*transfer {
+	return slices.AppendSeq(slices.Collect(maps.Values(a.relays)), maps.Values(a.spareRelays))
+}
+
 func TestJobsAskTheNextFeederAfterTheirParentAndTheFirst(t *testing.T) {
 	const suspectRank = 1
 	mesh := newMeshOf(12, nil)
@@ -60,9 +64,9 @@ func TestJobsAskTheNextFeederAfterTheirParentAndTheFirst(t *testing.T) {
 	a.assignRanked()
 	a.routeItem(0, a.holders[0])
 	actual := map[int][]int{}
-	for server, relay := range a.relays {
+	for _, relay := range listJobs(a) {
 		for _, source := range relay.sources[0] {
-			actual[mesh.findRank(uint32(server))] = append(actual[mesh.findRank(uint32(server))], mesh.findRank(source))
+			actual[mesh.findRank(uint32(relay.server))] = append(actual[mesh.findRank(uint32(relay.server))], mesh.findRank(source))
 		}
 	}
 	expected := map[int][]int{
@@ -88,7 +92,7 @@ func TestJobsOfALargeMeshReadSmallObjectsFromTheFeeder(t *testing.T) {
 			a.routeItem(index, holders)
 		}
 		indirectCount := 0
-		for _, relay := range a.relays {
+		for _, relay := range listJobs(a) {
 			for position, index := range relay.itemIndexes {
 				if push := a.pushes[placement.ServerIndex(relay.sources[position][0])]; push == nil || !slices.Contains(push.itemIndexes, index) {
 					indirectCount++

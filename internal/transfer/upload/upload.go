@@ -159,7 +159,7 @@ func (b Batch) newCollector() *collector {
 	return &collector{
 		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
 		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
-		isRelayed: b.isWorthRelaying(),
+		isRelayed: IsWorthRelaying(b.Items),
 		startTime: time.Now(), starvationCounts: map[placement.ServerIndex]int{},
 		running: map[*transfer]bool{}, events: make(chan event), slots: make(chan struct{}, maxTransferCount),
 	}
