@@ -7,6 +7,7 @@ package usage
 import (
 	"io"
 	"math"
+	"strconv"
 )
 
 // UncountedHeader marks the spans of a request that another request of the same read has asked for, or that
@@ -16,6 +17,20 @@ const UncountedHeader = "Mirrormesh-Uncounted"
 // IsUncounted reports whether header, the value of [UncountedHeader], marks the span with spanIndex.
 func IsUncounted(header string, spanIndex int) bool {
 	return spanIndex < len(header) && header[spanIndex] == '1'
+}
+
+// CountedBytesHeader has the length of all parts of a split request. Only its first part has it, and the others have [UncountedHeader].
+const CountedBytesHeader = "Mirrormesh-Counted-Bytes"
+
+// ParseCountedBytes returns header, the value of [CountedBytesHeader], if that is from spanBytes to maxBytes, and otherwise spanBytes.
+func ParseCountedBytes(header string, spanBytes, maxBytes int64) int64 {
+	if header == "" { // An error would allocate.
+		return spanBytes
+	}
+	if byteCount, err := strconv.ParseInt(header, 10, 64); err == nil && spanBytes <= byteCount && byteCount <= maxBytes {
+		return byteCount
+	}
+	return spanBytes
 }
 
 // Counts totals reads.

@@ -3,9 +3,11 @@ package download
 import (
 	"cmp"
 	"context"
+	"strconv"
 	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
 )
 
 // sendSplitRequest asks for the parts of the span of whole at once, each on its own connection. To the scheduler they are one response.
@@ -17,7 +19,7 @@ func sendSplitRequest(ctx context.Context, p *piece, whole *spanResponse) (err e
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	leading := &leadingRequest{claimingRequest: &claimingRequest{&parts[0].query, []*countClaim{&p.count}}, written: make(chan struct{})}
+	leading := &leadingRequest{claimingRequest: &claimingRequest{&parts[0].query, []*countClaim{&p.count}}, splitBytes: whole.query.Span.Length, written: make(chan struct{})}
 	results := make([]chan error, len(parts)-1)
 	for index, part := range parts[1:] {
 		results[index] = make(chan error)
@@ -68,21 +70,22 @@ func countVerifiedPrefix(response *spanResponse) (length int64) {
 	return length
 }
 
-// leadingRequest is that of a first part. It closes written once it has tried to take its claim.
+// leadingRequest is that of a first part. It is counted for the splitBytes of all parts, since a server may refuse any of them.
 type leadingRequest struct {
 	*claimingRequest
-	once    sync.Once
-	written chan struct{}
+	splitBytes int64
+	once       sync.Once
+	written    chan struct{}
 }
 
 func (r *leadingRequest) appendRequest(request []byte, target *endpoint) []byte {
 	defer r.markWritten()
-	return r.claimingRequest.appendRequest(request, target)
+	return appendField(r.claimingRequest.appendRequest(request, target), usage.CountedBytesHeader, strconv.FormatInt(r.splitBytes, 10))
 }
 
 func (r *leadingRequest) markWritten() { r.once.Do(func() { close(r.written) }) }
 
-// followingRequest is that of a later part. It is written after leading, and counted if that is.
+// followingRequest is that of a later part. It is written after leading, so that the server queues the first part first.
 type followingRequest struct {
 	outgoingRequest
 	leading *leadingRequest
@@ -90,9 +93,10 @@ type followingRequest struct {
 
 func (r *followingRequest) appendRequest(request []byte, target *endpoint) []byte {
 	<-r.leading.written
-	claim := new(countClaim)
-	if r.leading.claims[0].holder.Load() != r.leading.claimingRequest {
-		claim.holder.Store(unavailableClaim)
-	}
-	return (&claimingRequest{r.outgoingRequest, []*countClaim{claim}}).appendRequest(request, target)
+	return appendField(r.outgoingRequest.appendRequest(request, target), usage.UncountedHeader, "1")
+}
+
+// appendField adds a field to request, which ends with the empty line of its header.
+func appendField(request []byte, name, value string) []byte {
+	return append(request[:len(request)-len("\r\n")], name+": "+value+"\r\n\r\n"...)
 }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"io"
 	"net/http"
-	"slices"
-	"sync"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,14 +28,20 @@ func newSplittingDownloader(t *testing.T) *Downloader {
 
 func isLaterPart(request *http.Request) bool { return request.URL.Query().Get("offset") != "0" }
 
+// countBytes returns sendBody, after it has added what a server counts to byteCount.
+func countBytes(byteCount *atomic.Int64) behavior {
+	return func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		if length, err := strconv.ParseInt(request.URL.Query().Get("length"), 10, 64); err == nil && request.Header.Get(usage.UncountedHeader) == "" {
+			byteCount.Add(usage.ParseCountedBytes(request.Header.Get(usage.CountedBytesHeader), length, PieceSize))
+		}
+		sendBody(writer, request, body)
+	}
+}
+
 func TestSplitRequestDeliversItsPartsInOrderAndCountsAll(t *testing.T) {
 	object, laterSent := newTestObject(splitObjectBytes), make(chan struct{}, 8)
-	var mutex sync.Mutex
-	var marks []string
+	var countedBytes atomic.Int64
 	distant := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
-		mutex.Lock()
-		marks = append(marks, request.Header.Get(usage.UncountedHeader))
-		mutex.Unlock()
 		if isLaterPart(request) {
 			defer func() { laterSent <- struct{}{} }()
 		} else {
@@ -44,14 +50,41 @@ func TestSplitRequestDeliversItsPartsInOrderAndCountsAll(t *testing.T) {
 			case <-request.Context().Done():
 			}
 		}
-		sendBody(writer, request, body)
+		countBytes(&countedBytes)(writer, request, body)
 	})
 	distant.Region = "us"
 	var output bytes.Buffer
 	_, err := newSplittingDownloader(t).Read(t.Context(), Request{Object: object.Object, Mirrors: []Mirror{distant.Mirror}}, &output)
 	require.NoError(t, err)
-	if !bytes.Equal(output.Bytes(), object.data) || len(marks) < 2 || slices.Max(marks) != "" {
-		t.Errorf("byteCount=%d marks=%q, expected the object from several counted requests", output.Len(), marks)
+	if !bytes.Equal(output.Bytes(), object.data) || distant.requestCount.Load() < 2 || countedBytes.Load() != object.Size {
+		t.Errorf("byteCount=%d requestCount=%d countedBytes=%d, expected the object from several requests, counted once", output.Len(), distant.requestCount.Load(), countedBytes.Load())
+	}
+}
+
+func TestRefusedPartChangesNoByteCount(t *testing.T) {
+	object := newTestObject(splitObjectBytes)
+	for _, refusesLater := range []bool{false, true} {
+		var countedBytes atomic.Int64
+		answered := make(chan struct{}, 8)
+		distant := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+			if isLaterPart(request) != refusesLater {
+				countBytes(&countedBytes)(writer, request, body)
+				answered <- struct{}{}
+				return
+			}
+			select {
+			case <-answered:
+			case <-request.Context().Done():
+			}
+			sendStatus(http.StatusNotFound)(writer, request, body)
+			answered <- struct{}{}
+		})
+		distant.Region = "us"
+		mirrors := []Mirror{distant.Mirror, object.startMirror(t, countBytes(&countedBytes)).asUnverified()}
+		_, err := newSplittingDownloader(t).Read(t.Context(), Request{Object: object.Object, Mirrors: mirrors}, io.Discard)
+		if err != nil || countedBytes.Load() != object.Size {
+			t.Errorf("refusesLater=%t: countedBytes=%d err=%v, expected %d", refusesLater, countedBytes.Load(), err, object.Size)
+		}
 	}
 }
 

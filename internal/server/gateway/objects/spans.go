@@ -168,7 +168,9 @@ func (h *Handler) beginSpan(r *httpserver.Request, response spanResponse) bool {
 	}
 	h.Reader.RecordUnverifiedSend(response.file.Object.ID, response.span, contentLength)
 	if !response.hasToken && !usage.IsUncounted(r.GetHeader(usage.UncountedHeader), 0) {
-		h.Usage.RecordSpan(response.file.Path, response.span.Offset, response.span.Length)
+		offset := response.span.Offset
+		maxBytes := cache.FindPiece(response.file.Object.Size, offset).End() - offset
+		h.Usage.RecordSpan(response.file.Path, offset, usage.ParseCountedBytes(r.GetHeader(usage.CountedBytesHeader), response.span.Length, maxBytes))
 	}
 	r.BufferBody(response.prefix)
 	return response.span.Length > 0
