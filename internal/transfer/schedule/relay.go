@@ -11,6 +11,8 @@ const (
 	assumedRelayBytes = PieceSize / 2
 	// A reader has a backlog once a small read has waited for minBacklogDelay.
 	minBacklogDelay = 100 * time.Millisecond
+	// A relay ranks behind at most maxSkippedSuspectCount suspects, or one cache could report all others and attract every read.
+	maxSkippedSuspectCount = 2
 )
 
 // cacheTimeFactors multiply the predictions of the best-ranked caches. The first may have to fetch the file.
@@ -29,9 +31,15 @@ func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mir
 		return mirror.Verified && !s.isBlocked(mirror) && s.suspects.isReliable(now, s.findServer(mirror))
 	}
 	bestTime, region := never, s.Region()
-	factors := cacheTimeFactors[:]
+	factors, suspectCount := cacheTimeFactors[:], 0
 	for cache := range RankCaches(s.spreads.caches[region], key, 0) {
 		if !isUsable(cache) {
+			if source := s.findServer(cache); source.isHealthy(now) && s.suspects.isSuspect(now, source) {
+				suspectCount++
+			}
+			if suspectCount > maxSkippedSuspectCount {
+				break
+			}
 			continue
 		}
 		if relayTime := factors[0] * min(predictRelayTime(now, s, s.findServer(cache)), maxUncheckedTime); relayTime < bestTime {

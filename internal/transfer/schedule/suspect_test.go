@@ -1,9 +1,13 @@
 package schedule
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // newSuspectFixture returns a near and a distant mirror. A third server has just reported the near one.
@@ -116,5 +120,29 @@ func TestReportsHaveABound(t *testing.T) {
 	}
 	if len(f.suspects.reports) > maxReportCount {
 		t.Errorf("reportCount=%d, expected at most %d", len(f.suspects.reports), maxReportCount)
+	}
+}
+
+// A relay is the only request of a small read, so no suspect would refute a reporter that has attracted all of them.
+func TestCacheThatReportsAllOthersAttractsFewRelays(t *testing.T) {
+	const cacheCount, keyCount = 30, 3000
+	f, caches := newFixture(), newMirrors("eu", cacheCount)
+	for index := range caches {
+		caches[index].ID[0], caches[index].Operator, caches[index].LinkMbit = byte(index), index, 500
+	}
+	f.AssumeRoundTrip("eu", testRoundTrip)
+	f.SetCaches(map[string][]Mirror{"eu": caches})
+	for _, other := range caches[1:] {
+		f.suspects.recordReports(f.now, f.findServer(&caches[0]), []Suspect{{URLHash: hashURL(other.URL)}})
+	}
+	actual := 0
+	for index := range keyCount {
+		if relay := f.FindRelay(f.now, content.DescribeBytes(fmt.Append(nil, index)).ID, nil); relay != nil {
+			require.Equal(t, "url", relay.URL, caches[0].URL)
+			actual++
+		}
+	}
+	if share := keyCount / cacheCount; actual < 2*share || actual > 4*share {
+		t.Errorf("relayCount=%d of %d, expected about 3 times its share of %d", actual, keyCount, share)
 	}
 }
