@@ -46,7 +46,7 @@ So no rule for the mark is exact. These options were weighed on paper.
 | The winner counts too, or is told afterwards | Most hedged requests are late, not lost, and were counted. The error would be the hedge rate instead of 0.02% |
 | An ID for each read, joined in the report | Exact, but the first request does not know that it will be hedged, so every read needs a record |
 | Count the hedges apart, as an upper bound | The bound is the hedge rate again. It needs a third mark, which audits must imitate and retract |
-| Keep the rule, and state the omission in every form of the report | Chosen |
+| Keep the rule, and state the omission in every form of the report | Chosen. It stays a known issue |
 
 **Part of a day.** A day without a file was the only sign of a loss, so a new disk at noon went unnoticed.
 

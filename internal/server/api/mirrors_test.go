@@ -16,7 +16,10 @@ func TestHolderMapListsAssignedServersBeforeTheirFirstAudits(t *testing.T) {
 	mesh := apitest.Start(t, 4)
 	causes := []audit.Cause{audit.CausePassing, audit.CauseAwaitingAudit, audit.CauseOffline, audit.CauseLoss}
 	mesh.SetStatuses(func(status *audit.ServerStatus) {
-		status.Cause, status.Claimed, status.Audited = causes[status.Index], attestation.Inventory{}, attestation.Inventory{}
+		status.Cause, status.Audited = causes[status.Index], attestation.Inventory{}
+		if status.Cause == audit.CauseOffline { // With a claim it is listed, as the next test shows.
+			status.Claimed = attestation.Inventory{}
+		}
 		if status.Index > 0 {
 			status.State = audit.Unverified
 		}

@@ -148,6 +148,7 @@ func TestNoOtherServerIsAskedForAFileWhoseHoldersHaveJustBecomeUnreachable(t *te
 		"an unaudited one":  {edit: func(server *audit.ServerStatus) { server.State, server.Cause = audit.Verified, audit.CausePassing }, isDown: true, expectedCandidateCount: len(holders)},
 		"a long outage":     {edit: func(server *audit.ServerStatus) { server.UnverifiedSince = time.Now().Add(-7 * time.Minute) }, isSearchExpected: true},
 		"running claimants": {edit: func(server *audit.ServerStatus) { server.Cause = audit.CauseAwaitingAudit }, isSearchExpected: true},
+		"an unclaimed file": {edit: func(server *audit.ServerStatus) { server.Claimed.Epoch-- }, isSearchExpected: true},
 		"three claims of the file": {edit: func(server *audit.ServerStatus) {
 			if server.Index > holders[2].Index {
 				server.Claimed.Epoch--
@@ -165,7 +166,7 @@ func TestNoOtherServerIsAskedForAFileWhoseHoldersHaveJustBecomeUnreachable(t *te
 		}
 		_, err := f.readFromPeers(t.Context(), request, io.Discard)
 		require.NoError(t, err)
-		if isSearched := downloader.listedCount > 0; isSearched != test.isSearchExpected || (!isSearched && downloader.candidateCount != test.expectedCandidateCount) {
+		if isSearched := downloader.listedCount > 0; isSearched != test.isSearchExpected || (isSearched && downloader.listedCount != peerCount) || (!isSearched && downloader.candidateCount != test.expectedCandidateCount) {
 			t.Errorf("%s: listedCount=%d candidateCount=%d, expected %+v", name, downloader.listedCount, downloader.candidateCount, test)
 		}
 	}
