@@ -14,6 +14,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -64,6 +65,16 @@ func TestFirstSearchAfterARestartReadsOnlyTheChanges(t *testing.T) {
 		if f.readCount.Load() != 3 || changeCount.Load() != 1 {
 			t.Errorf("readCount=%d changeCount=%d, expected 3 and 1", f.readCount.Load(), changeCount.Load())
 		}
+	})
+}
+
+func TestKnownIssueFirstSearchOfANewMirrorBuildsItsIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		time.Sleep(9 * time.Minute)
+		previousCount := f.readCount.Load()
+		f.checkPage(t, "/search?q=arctic", http.StatusOK, "Data sets: 1")
+		knownissue.ExpectFailure(t, f.readCount.Load() == previousCount, "the search waited for readCount=%d", f.readCount.Load()-previousCount)
 	})
 }
 
