@@ -43,7 +43,7 @@ Nine readers compared every answer with the source: random ranges, listings and 
 
 - **A nearer tag.** After `tag survey v1`, a change, and `tag survey/2026 v1`, the same `--tag v1` gives other bytes below `survey/2026`. That is the documented rule. Refusing the second tag would let one tag of the root take its name from every data set. It is now refused all the same, because a citation must not change. A tag that is found is then final, which removed the special case for unconfirmed epochs.
 - **A slow site cache** looks like one with a slow uplink, which clients would only load further by leaving. Telling them apart needs a sampled request to a mirror.
-- **A stopped site cache** looks like a restart to a new process. Processes would have to share the time of the first refusal.
+- **A stopped site cache** looks like a restart to a new process. Fixed later: after one wait in vain, a marker file stops the waits of that user until the gateway answers.
 - `revert` of a path that has changed between file and directory was refused. A revert now treats a file at its directory's path as extra.
 - Python and HTTP listings called a wholly retired directory absent, and so did `get` without `-r`. [Fixed later](bugs/retired-directory-is-absent.md).
 
