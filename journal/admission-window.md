@@ -57,7 +57,7 @@ The emulated stalls did not reproduce the backlog of the separate machines: the 
 
 150 servers with 40 reader machines, b01715cf and a commit with that window alternating. The warm p99 was 1,481, 2,988 and 2,405 before, and 2,138, 2,602 and 1,441 after. Small reads gained, but 15 reads failed, against 1.
 
-I had taken the starved machines for delayed ones with capacity to spare. **They were full.** The worst completed about 100 to 130 MB/s of 150 with either window.
+I had taken the starved machines for delayed ones with capacity to spare. **They were full.** The worst mostly completed 80 to 135 MB/s of 150 with either window.
 The larger one only made a body of 1 MiB take 400 instead of 170, and about twice as many bytes came from other regions. Two faults of the design showed:
 
 - **The order starved the largest reads.** It was that of an equally shared link, with no bound in time. All 15 failures were reads of 14 MB or more, after 28 s.
@@ -105,4 +105,6 @@ A stream now stays within 2 s of the rate during the last fetch. Limiting it onl
 
 - **A full link has a standing queue of about 0.4 s,** which every small read passes. That is the price of not mistaking a delay for it.
 - **A full link with a short buffer still loses packets:** 8.8 to 11.7% of all in the emulation, against 7.5 to 9.5% before. The slowest reads wait for retransmission timeouts.
+- **Small reads that fill a link leave a large one only its connections' share.** A reviewer, also a model, ran 64 loops of 65 KB reads beside one of 60 MiB at 50 Mbit/s, once each.
+  The large one took 49.8 s at b01715cf, and had not ended after 98 s now. The small ones' p99 fell from 3.7 to 1.2 s.
 - **A starved machine lacks CPU time.** No window makes it carry its demand. The peer needs half of the user time and wastes no bytes, and its starved readers keep up.
