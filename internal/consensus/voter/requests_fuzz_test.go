@@ -30,7 +30,8 @@ func FuzzRequestsCertifyOnlyTheSignedChange(f *testing.F) {
 		runCluster(t, 1, 2, nil, func(c *cluster) {
 			voter := c.servers[0]
 			for _, handle := range []func(context.Context, signing.PublicKey, []byte) ([]byte, error){
-				voter.handleMessage, voter.handleSubmit, voter.handleWake, voter.newSubmitByHashHandler(true), voter.replicator.answerQuery, voter.handleReplicate, voter.handleCompactProposal,
+				voter.handleMessage, voter.handleSubmit, voter.handleWake, voter.newSubmitByHashHandler(false), voter.newSubmitByHashHandler(true),
+				voter.replicator.answerQuery, voter.handleReplicate, voter.handleCompactProposal,
 			} {
 				_, _ = handle(c.t.Context(), c.getKey(1), data) // Most inputs are refused.
 			}
