@@ -57,6 +57,45 @@ None of these was built. With 16 cores the same restart takes [2.7 to 3.7 s](sav
 
 Restart now [repeats fewer queries](aggregate-signatures.md#real-processes). That gained nothing here either: 15.2 and 16.5 s.
 
+## A third trace
+
+At b01715cf, on 4 CPUs of a quiet machine, two runs. Seconds from the start of the first process, until 23 of the 34 voters had reached each state:
+
+| Caught up | First answers of a quorum | Restart ends | Both rounds of abstention end | First epoch | The publish ends |
+|---|---|---|---|---|---|
+| 4.4; 4.8 | 6.9; 7.0 | 10.9; 12.6 | 11.7; 14.0 | 12.2; 15.1 | Over 90; 69 |
+
+No timer of the protocol is among these seconds: no round expired. Restart's second query and its answer took 4 to 6 s, during the backlog of reads, and a whole round took 0.2 s after it.
+With 10 reads a second on a shared machine, at 2c4ae7fb, the first epoch came at 5.3 s, of which 2 s are the start delay.
+
+The publish was the larger fault. For up to 50 s after the first epoch the voters were idle, and waited for its uploads.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A read at the limit of pending connections polled every 50 ms, and took no connection that became idle | 2.3 of the generator's 18 CPU-seconds in that loop, and much of 2.7 in Go's scheduler | It waits on two channels (d57d3af8) |
+| The publisher's directory came from servers that had just started, and the outage had used up the delay for substitutes | It sent 7,500 files to 15 of 60 servers, and after the certificate 7,345 again | It waits up to 5 s for a directory with a quorum (2c4ae7fb) |
+| A holder dropped a source whose address it did not know at the start of a job | By reading; later traces had thousands of such objects | It looks again at each request (c827f417) |
+| [Relay jobs deadlocked](upload-relay.md#a-deadlock-among-more-than-32-servers) | With the three changes above, the publish still took 62 and 39 s | Small objects come from the feeder (c827f417) |
+
+Three alternating runs, on 4 CPUs beside another mesh of 60 servers on 24 others, so both versions are slower than above:
+
+| | 7a838f77 | With these changes |
+|---|---|---|
+| Seconds from the start of a quorum to the first epoch | 14.8, 14.1, 11.3 | **17.3, 19.4, 14.9** |
+| Seconds from the restart to the end of the publish | Over 40 in each | 35, over 40, 32 |
+| Failed reads of about 28,000 | 7,662, 11,977, 677 | 2,007, 7,056, 199 |
+
+**The first epoch was later in each pair.** My guess is that the upload now runs during Restart, where it was stalled before. That was not traced.
+On a shared machine, four runs with these changes had it at 9 to 17 s, and the end of the publish at 19 to 28 s.
+
+**What stands in the way.** The generator still takes two of the four CPUs for 10 s, also while no server answers. Each of its 10,000 waiting reads is a goroutine that polls its own job, and no call site has over 7% of that time.
+One queue of parked reads for each unreachable server would remove that, and is a redesign of the scheduler. A limit of 128 pending connections was tried twice, but beside another overload, so those runs show nothing.
+
+| Option in the protocol | Why it was not built |
+|---|---|
+| One timeout for both rounds of abstention | A quorum at round r could then open round r+2, and Restart's bound on the mesh's position would be false |
+| A peer's query counts as its first answer | It saves one hop of 13, and changes the safety argument |
+
 ## The commit of a large stage
 
 For 250,000 replacements on a loaded machine, the build took 1.8 s, the check 2.1 s and the commit 3.3 s, most of it the rebuild of the index. They follow each other, so a million take about 29 s.

@@ -58,3 +58,32 @@ Three later runs had 60 servers in namespaces, 12,000 entries with about 84,000 
 
 The first run copied 33 objects, or 0.04% of the copies; its logs were not kept. In the others, 239 of 252 logged jobs began with a shard below 4 holders, which the promise requires, and 13 with one at 4.
 So churn moves almost no data, but not none: with a tenth offline, 0.27% of the shards are below 4 holders at any time.
+
+## Which repairs the reference runs need
+
+A shard is below 4 holders if 4 of its 7 are unverified, and then gets two copies. The reference load has 10% offline, and 5% cheating who become unverified as they are caught.
+
+| Unverified | Shards below 4 | Repairs among 60 servers | Among 400 |
+|---|---|---|---|
+| 10% | 0.27% | 46 | 89 |
+| 15% | 1.2% | 206 | 394 |
+| 25%, after the loss of a further tenth | 7.1% | 1,201 | 2,294 |
+
+So the 153 to 411 of the 400-server runs are in the binomial's range. A small mesh varies far more, since a few fast servers hold most regional copies. Seed 9612 also loses the fastest tenth, and its count depends on how much of that is detected before the run ends.
+A model logged each planned copy, with every claimant that did not count, in one run of each seed at b01715cf:
+
+| Seed | Planned copies | Cause | Needed |
+|---|---|---|---|
+| 9612 | 157 | The fourth copy of a shard with 3 holders | Yes |
+| | 152 | Its fifth, by the second repairer | As the spare for a cheat |
+| | 4 | The fifth copy of a shard with 4 holders | No |
+| 9611 | 1,135, with 1.6 GB | One server, in the seconds after a pause of 45 s | No |
+
+In seed 9612 every uncounted claimant had an injected fault. None was honest and briefly unverified, and none lacked an epoch or an audit, which had been the guesses. 274 of those copies started.
+
+A server looks offline when its attestation is 55 s old, so a pause of 25 s suffices to see running servers as offline. The rule for a resumed server began only at 2 minutes.
+After a pause of 20 s it now keeps its plan for 7.5 s, or three exchanges of gossip (ca1fe05a). That wait never ends later than 2 minutes after the pause began. How many of the 1,135 had started was not recorded.
+
+The spare stays, although it is half of the remaining bytes. If it waited for the first repairer's claim, a false claim would delay the first real copy by 60 s. If it waited for the audit, it would usually start anyway.
+
+The 6.5 claimed copies in the reports of those runs were an error of the measurement: a server that was offline for the whole run was never polled (18cfe22f). One pair of runs showed 6.28 before and 7.01 after.

@@ -104,3 +104,31 @@ then only adds delay, so it was removed. Both at once costs nothing measurable, 
 
 Not built: sending commits to the submitter too, which would save under half a round trip and needs a new format; and prepares from all to all, which would save
 half of R for 22,000 messages an epoch.
+
+## The tail under the reference load
+
+The p99 was 7 to 14 s, against a p50 of 4.6 s. A model timed each step of 140 saves at b01715cf, with seed 9612 of the 60-server run. In ms:
+
+| Step | p50 | p90 | Maximum |
+|---|---|---|---|
+| Plan | 24 | 40 | 121 |
+| Upload | 280 | **3,335** | **5,689** |
+| Submission to certificate | 504 | 836 | 1,516 |
+| Proof and acknowledgements | 205 | 277 | 480 |
+| The wait for freshness | 3,490 | 3,891 | 3,958 |
+
+The nine slowest saves each spent 5.2 to 5.7 s in the upload. No round of an epoch expired, so offline proposers, which I had suspected, were no cause.
+When four of a file's seven holders are faulty and one of those is paused, the backup starts after the stall timeout. That is stretched up to sixfold while the uplink looks full,
+and it looked full whenever the bytes of 4 s were below 8 times those in flight. Two saves of 16 KiB a second meet that on any link.
+
+| Option | Result |
+|---|---|
+| The peak rate instead of the mean | At the threshold for this load, by calculation. Not built |
+| A quick delivery ends the congestion | On a full link with a short buffer, some requests are quick by chance. Not built |
+| Only the progress of a request that has run for 0.5 s shows congestion (f7f51d1a) | **Failed** the test of a slow uplink in a quarter of its runs, with up to 15.7 MB sent for 10 |
+| The same, only while under half of the window is in use (chosen, b80c5d3a) | That test passes 48 of 48 runs, and the timeout is not stretched in virtual time |
+
+**The gain is not measured on real processes.** Of three pairs at 5% of the reference rate with 15% offline, half of the runs exceeded their time limit.
+The one complete pair had no such tail before either: a p99 of 5,701 before and 5,359 after. Another seed had 5,586 after.
+
+What remains is the stall timeout itself, twice the slowest receipt. An unverified holder still counts toward the four until then.

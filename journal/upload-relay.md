@@ -96,3 +96,18 @@ Two bugs had one cause: a job did not name the holder that later became the feed
 
 A lone push cannot tell a slow feeder from a slow uplink. A race against a second holder would send bytes twice. Moving the push costs almost none, because the other holders have the same offset.
 Without it, 100 MiB through a feeder capped at 100 kB/s would take 17 minutes; with it, it takes under a minute of virtual time.
+
+## A deadlock among more than 32 servers
+
+A trace of [a publish after a restart](first-epoch-after-a-restart.md#a-third-trace) on 60 servers showed thousands of requests that ended after 3 s, at sources that had the offer and not the object.
+A job runs at most 32 requests. With small files it has one for each of about 50 sources, and each spans the whole batch. So all 32 can wait for objects that their sources have not requested yet, because those wait too.
+Only the timeout ends that. The measurements above had 28 servers.
+
+| Option | Result |
+|---|---|
+| Requests in rounds that fit the window, so that the earliest missing object is always requested | Free of deadlocks, but 1.6 objects for each request by calculation. Not built |
+| More requests at once | It moves the limit, and the window's bytes allow the same cycle. Not built |
+| Among more than 32 servers, objects below 2 MiB come from the feeder (chosen) | A push waits for no job. Without any fault, 3,000 small files had their receipts after 3.0, 3.2 and 3.3 s instead of 35.8, 25.0 and 22.8 s, in alternating runs on 4 CPUs |
+
+The feeder then sends six copies of those objects. That was not measured on limited links. In a smaller mesh the cycle remains possible if a job's requests exceed its window in bytes.
+**Wrong guess:** that unknown addresses after the restart caused the stall. With that fixed, the publish took 62 s.
