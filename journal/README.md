@@ -252,6 +252,7 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 | [independent-test-of-storage-and-audits](independent-test-of-storage-and-audits.md) | Independent test of inventory pages, samples, imports, second copies and relays |
 | [independent-test-of-the-mount-and-caches](independent-test-of-the-mount-and-caches.md) | An independent test of the mount, the caches, revert and tags |
 | [independent-test-of-pages-and-reports](independent-test-of-pages-and-reports.md) | An independent test of pages, ZIP, events and reports |
+| [independent-test-of-the-window-and-suspects](independent-test-of-the-window-and-suspects.md) | An independent test of the admission window, suspects and split pieces |
 | [independent-test-of-reads](independent-test-of-reads.md) | An independent test of lagging servers, shard hints and the congested reader |
 | [testing-aggregate-signatures](testing-aggregate-signatures.md) | Testing aggregate signatures, `--no-wait` and Restart |
 

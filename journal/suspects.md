@@ -23,7 +23,7 @@ The simulator, with 300 servers and 12 s from empty caches, half as many stalls 
 | And only while the budget is not negative | 428 | | | No: a reader's credit counts too |
 
 The first version let one lying server name every other, and so attract all lookups of a reader. A piece from a suspect now silences its reporter for a minute. That costs nothing: 383 before and 382 after, against 410 without suspects, in two seeds with [split pieces](distant-holders.md).
-[That entry](distant-holders.md#both-changes) has both changes on 600 simulated servers and on real processes.
+Relays needed [a further bound](independent-test-of-the-window-and-suspects.md#bugs). [That entry on split pieces](distant-holders.md#both-changes) has both changes on 600 simulated servers and on real processes.
 
 In one later run on 150 separate machines, the slow reads had 593 pairs of simultaneous requests for one piece, against 6 before. In 93% of them, one server had a fault.
 
