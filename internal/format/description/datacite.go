@@ -93,13 +93,13 @@ func parseDataCite(text []byte) (Description, error) {
 		}
 	}
 	for _, description := range file.Descriptions {
-		if otherDescription = cmp.Or(otherDescription, description.Description); description.DescriptionType == "Abstract" {
+		if otherDescription = cmp.Or(otherDescription, description.Description); strings.EqualFold(description.DescriptionType, "Abstract") {
 			parsed.Abstract = cmp.Or(parsed.Abstract, description.Description)
 		}
 	}
 	parsed.Title, parsed.Abstract = cmp.Or(parsed.Title, otherTitle), cmp.Or(parsed.Abstract, otherDescription)
 	for _, date := range file.Dates {
-		if issued := string(date.Date); date.DateType == "Issued" && strings.HasPrefix(issued, parsed.Date) && datePattern.MatchString(issued) {
+		if issued := string(date.Date); strings.EqualFold(date.DateType, "Issued") && strings.HasPrefix(issued, parsed.Date) && datePattern.MatchString(issued) {
 			parsed.Date = issued
 		}
 	}
@@ -110,7 +110,7 @@ func parseDataCite(text []byte) (Description, error) {
 		parsed.Licenses = append(parsed.Licenses, License{Name: rights.Rights, Identifier: rights.RightsIdentifier, URL: rights.RightsURI})
 	}
 	for _, creator := range file.Creators {
-		author := Author{Name: cmp.Or(creator.Name, creator.CreatorName), IsOrganization: creator.NameType == "Organizational"}
+		author := Author{Name: cmp.Or(creator.Name, creator.CreatorName), IsOrganization: strings.EqualFold(creator.NameType, "Organizational")}
 		if author.Name == "" || (creator.GivenName != "" && creator.FamilyName != "") {
 			author.GivenName, author.FamilyName = creator.GivenName, creator.FamilyName
 		}

@@ -58,6 +58,14 @@ func TestEveryFormOfADescriptionGivesTheSameFields(t *testing.T) {
 	}
 }
 
+func TestDataCiteTypesMatchInAnyLetterCase(t *testing.T) {
+	text := strings.NewReplacer(`"Issued"`, `"issued"`, `"Organizational"`, `"organizational"`, `"Abstract"`, `"ABSTRACT"`,
+		`"descriptions": [`, `"descriptions": [{"description": "Radar.", "descriptionType": "Methods"}, `).Replace(dataCiteSample)
+	if actual, err := Parse(DataCiteName, []byte(text)); err != nil || !reflect.DeepEqual(actual, expectedSample) {
+		t.Errorf("Parse = %+v, %v, expected %+v", actual, err, expectedSample)
+	}
+}
+
 func TestMalformedDescriptionNamesTheCauseAndKeepsValidFields(t *testing.T) {
 	const valid = "title: T\nauthors: [{name: A}]\n"
 	for _, c := range []struct{ name, text, expectedError, expectedTitle string }{
