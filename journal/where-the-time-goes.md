@@ -113,3 +113,8 @@ One read that began after the loss failed. The three runs started 153 to 411 rep
   Without the congestion rules such machines collapsed, as in the first table. Not tried: a window that grows while the goodput does, and admitting small reads outside it.
 - **CPU time.** The reader uses twice the peer's, and kernel time, which includes the tunnels, is three times its user time. [The profile is flat](cpu-under-the-reference-load.md).
 - **On healthy readers** the p99 is 593 to 722, which is 0.43 of the peer's for the same seed and five times the limit. That selects machines after the run, so it is a diagnosis and not the target's figure.
+
+## The question for the third table
+
+[With 150 servers](reads-on-separate-machines.md#the-load-of-a-reader-machine), the p99 was under 400 when a reader machine carried 70 MB/s, and 1,000 to 2,700 at 140.
+Does that hold for 600 servers, 2 million entries and 700 Sybils, beside the peer on the same machines? The plan has 280 readers at 80 MB/s, which is what a limit of 2,048 vCPUs allows.
