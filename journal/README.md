@@ -10,6 +10,7 @@ A model assigned these marks, from parts of each entry and the design documents.
 
 Add a new decision, measurement or review to this directory, with a row below, and update the marks of the entries that it replaces.
 The record of a single bug goes into [`bugs/`](bugs/), which has no index: each file is named for its symptom.
+A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's reproduction script, which is not in this repository.
 
 ## Epochs and membership
 
@@ -124,7 +125,7 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 |---|---|---|
 | [publishing](publishing.md) | Publishing: uploads, receipts and submission | Current, except for sending every copy: see [upload-relay](upload-relay.md) |
 | [publishing-over-real-links](publishing-over-real-links.md) | Publishing over real links | Current, except for sending every copy: see [upload-relay](upload-relay.md) |
-| [upload-relay](upload-relay.md) | Uploading each byte once | Current |
+| [upload-relay](upload-relay.md) | Uploading each byte once | Current, except for the order of the sources: see [publishing-at-the-limit](publishing-at-the-limit.md) |
 | [publishing-at-the-limit](publishing-at-the-limit.md) | The timeline of a large publish: striped pushes, divided jobs and broadcast changes | Current |
 | [batch-windows](batch-windows.md) | Separate windows for uploads and submissions | Current |
 | [stranded-file](stranded-file.md) | A saved file on servers that nobody asks | Current |
@@ -141,14 +142,14 @@ The record of a single bug goes into [`bugs/`](bugs/), which has no index: each 
 |---|---|---|
 | [resolution](resolution.md) | Resolving paths from cached manifest pages | Current, except for refreshes and polls: see [reads-under-freshness-certificates](reads-under-freshness-certificates.md) |
 | [scheduler](scheduler.md) | One scheduler for all reads | Current |
-| [paced-requests](paced-requests.md) | Paced requests, yielding reads and slow start | Current |
-| [read-tail](read-tail.md) | The slowest 1% of reads | Current |
+| [paced-requests](paced-requests.md) | Paced requests, yielding reads and slow start | Current, except for the window and the order of its backlog: see [admission-window](admission-window.md) |
+| [read-tail](read-tail.md) | The slowest 1% of reads | Current, except for the window, split pieces and failed servers: see [admission-window](admission-window.md), [distant-holders](distant-holders.md) and [suspects](suspects.md) |
 | [distant-holders](distant-holders.md) | Splitting a piece from another region between connections | Current |
 | [suspects](suspects.md) | Servers tell readers which servers have failed them | Current |
 | [hedging-on-stalling-machines](hedging-on-stalling-machines.md) | Hedging among 600 servers that stall | Current |
-| [congested-reader](congested-reader.md) | A reader whose own machine is the bottleneck | Current, except for the window and slow holders |
+| [congested-reader](congested-reader.md) | A reader whose own machine is the bottleneck | Current, except for the window and slow holders: see [admission-window](admission-window.md) |
 | [admission-window](admission-window.md) | A window that follows goodput, and the check of a reader's congestion | Current |
-| [receive-window](receive-window.md) | The receive window | Current |
+| [receive-window](receive-window.md) | The receive window | Current, except for the weights in the admission window: see [admission-window](admission-window.md) |
 | [relayed-lookups](relayed-lookups.md) | A near server that relays, against one that names sources | Current, except for the choice of the server: see [shard-hints](shard-hints.md) |
 | [shard-hints](shard-hints.md) | Sending a lookup to a holder | Current |
 | [holder-map-before-audits](holder-map-before-audits.md) | The holder map before the first audits | Current |

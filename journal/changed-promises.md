@@ -1,14 +1,14 @@
 # Promises whose wording changed
 
 The consensus fixer, a model that wrote none of these changes, compared the documents with those of 420af68. It judged from the documents, the journal and parts of the code, and changed no behavior.
-The IDs are those of the round's list of promises. "Ordered" means that one of the round's issues asked for the change.
+The IDs are those of a list of promises that is not in this repository. "Ordered" means that the specification of the change asked for it.
 
 | Promise | Today | Weaker than promised? | Verdict |
 |---|---|---|---|
 | C10: restored voters do not fork if they reach a current server within 2 s | They wait 2 to 30 s | No, stronger | Kept |
 | C2: saving works with a quorum online | After a stop of all servers it resumes up to 30 s later. An emptied sole voter waits for every server, and two histories stop saving | Yes | It contradicts G2 and G3 there, since saving earlier loses confirmed files. The slower start was ordered. Kept |
 | C13: receipts of min(4, floor(2m/3)+1) operators | Fewer, but at least two, while non-voting operators are offline | Yes | It contradicts C2: with 2 voters online and a non-voter offline, C2 requires the save and C13 forbids it. C2 was ordered. Kept |
-| C50: a copy is retracted only when 7 better-ranked operators hold it | A full server displaces one at 4, for a file below 4 holders | Yes, on full servers | It contradicts B8, which is in the brief. Ordered. Kept |
+| C50: a copy is retracted only when 7 better-ranked operators hold it | A full server displaces one at 4, for a file below 4 holders | Yes, on full servers | It contradicts B8, which is the promise P4. Ordered. Kept |
 | O12: adoption makes no second copy | Links are copied until 4 real copies exist, not 1 | Yes, in disk space, within the quota | It contradicts G3: one upstream deletion lost every file. Ordered. Kept |
 | O14: links are replaced when no server has a real copy | Not if that would make the adopter full. Other servers then copy the shard | Only if no server has the space | It contradicts C2: [full adopters stopped saving](bugs/adopters-fill-quota-and-stop-saves.md). Not ordered. Kept |
 | C59: slow readers refuse nobody; 32 MiB of response buffers | 96 MiB: 64 MiB, and 32 MiB on their way to temporary files. 503 once those are at their bound too | Yes | [Narrowed](#slow-readers) |

@@ -49,5 +49,5 @@ The consensus fixer, a model, then ran them two at a time. Other tests raised th
 The 61 cases at the higher load are all of availability under tolerated faults: 503 or exit code 5, and no wrong answer. The 42 coincide with an epoch that was certified only in round 10, and nearly a minute passed
 between its header and the next. Voters that hold a lock confirm no miss. The run with 3 cases certified only 17 epochs. Starvation of the CPU is the likely cause, but that is not shown, and nothing was changed for it.
 
-The lead developer, a model, ran all five at once on c7f486f, at a raised priority and a load average of about 40. None had a violation, in 145 to 166 rules.
+A model ran all five at once on c7f486f, at a raised priority and a load average of about 40. None had a violation, in 145 to 166 rules.
 The rules that only count admitted staleness (J14, J15) had cases, including 5 stale files from servers without a partition.

@@ -1,6 +1,6 @@
 # Tests of the open bugs
 
-A helper, a model, wrote one test for each line of the [known issues](../docs/known-issues.md), from the fixers' reports.
+A model wrote one test for each line of the [known issues](../docs/known-issues.md), from the fixers' reports.
 The list was in the README then. This entry predates format 4, which made many of the tests below ordinary, or tests of a [stated limit](../docs/design/threat-model.md).
 
 **The marker.** A test asserts the correct behavior through `knownissue.ExpectFailure`, which inverts only that assertion. A failed set-up fails the test, and so does a bug
@@ -59,6 +59,9 @@ One script still showed its bug and nine failed their set-up. A model adapted a 
 | Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |
 | Reads time out in the [soak](soak-after-fixes.md) | `make soak` shows it, and takes an hour and the whole machine |
 | A batch above 2 MiB that fills every server [keeps 5 or 6 audited holders](independent-test-of-publishing.md#open) | It showed in 2 of 3 runs of 3 minutes, and was [fixed later](bugs/relayed-upload-onto-full-servers.md) |
+| Among up to 32 servers, relay jobs may [wait for each other](upload-relay.md#a-deadlock-among-more-than-32-servers) for 3 s if their requests exceed their window | Inferred from the code. Not seen |
+| A [split request](independent-test-of-the-window-and-suspects.md#split-pieces) may leave wrong bytes in a later part unreported. It returns none of them | Read from the code |
+| A configured disk that was marked before a key rotation is accepted by another server with the same data directory | A stated rule of [the marker](../docs/design/storage.md#disks). Not tried |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
 | Readers ask an unverified server when no verified holder is left | Intended: the bytes are verified. The promise that such a server gets no reads omits this |
 | Holders that refuse readers, cheats that stop after a partition, outsourcing, Byzantine auditor majorities, range reads by SHA-256, plain clients, old archive files, publishers' authority, bandwidth | Assumptions and limits of the [threat model](../docs/design/threat-model.md) |

@@ -1,6 +1,6 @@
 # Power loss and device errors on real file systems
 
-The lead developer, a model, ran these on ef5c8d4. Each of four servers had its own file system on a loop device, and three publishers saved directories of 1 to 100 files.
+A model ran these on ef5c8d4. Each of four servers had its own file system on a loop device, and three publishers saved directories of 1 to 100 files.
 A round ended with the file systems' shutdown call, which discards what is not synced, as a power loss does. It does not model a device's volatile cache.
 
 After the restart, `get -r` downloaded everything to a fifth file system, which was then shut down too.

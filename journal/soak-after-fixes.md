@@ -1,6 +1,6 @@
 # The soak fails after the fixes
 
-The lead developer, a model, ran `make soak SOAK_SEED=30109 SOAK_FLAGS=-soak-tmpfs` on c61d724, for its full length and at its full read rate, on 32 vCPUs.
+A model ran `make soak SOAK_SEED=30109 SOAK_FLAGS=-soak-tmpfs` on c61d724, for its full length and at its full read rate, on 32 vCPUs.
 Nothing else ran in the first 18 minutes, which hold the scheduled faults, except one profile at minute 7. Later, builds and tests ran on up to eight cores at the lowest priority.
 
 | Minutes | Failed reads of 2.4 million in each 2 minutes, outside the kill of all servers |
@@ -24,7 +24,7 @@ None of the 74 million generated reads was wrong. Both records kept P1 to P6, an
 
 ## A fifth of the read rate
 
-The lead developer ran seed 30109 with `-soak-tmpfs -soak-read-rate 4000` on 2c45057, beside other tests, which saturated the machine too. It was stopped after 12 minutes to free the
+A model ran seed 30109 with `-soak-tmpfs -soak-read-rate 4000` on 2c45057, beside other tests, which saturated the machine too. It was stopped after 12 minutes to free the
 machine, so its records were not checked.
 
 | Minutes | Failed reads of 480,000, outside the kill of all servers |

@@ -14,7 +14,7 @@ or deleted. A model that wrote none of those changes read each diff. The verdict
 | download: `CancelledWaiterDoesNotBlockTheQueue`; client: `SlowAnswerOfTheOnlyServerIsNoOutage` | No port | Pass, in `schedule` |
 | gateway: `OnlyAFrequentlyReadObjectIsCalledPopular` | Decay, and rare objects beside a popular one | Passes, in `schedule` |
 | gateway: `RefusingServerShedsReadersAndPassesAudits/overload` | Failover, HEAD, `Retry-After` of plain reads, the auditor's own request | Passes |
-| gateway: `StalledLargeReadsAreBounded…` | The 503 was meant to go (issue 13, item 4), but no bound replaced it | Passes with 100 kB a reader |
+| gateway: `StalledLargeReadsAreBounded…` | The 503 was meant to go, but no bound replaced it | Passes with 100 kB a reader |
 | gateway: `ScanDoesNotEvictPopularEntries` | The scan read each file once instead of twice | Passes |
 | bandwidth: `RateIsSharedAndABacklogIsRefused` | The duration was rounded to 100 ms instead of 1 ms | Passes. The last grant is at 4.98 s, one grant before the end |
 | repairer: `EmergencyCopyIsReported…`; holdings: `ReleaseRetractsFirst…` | That a copy stays while no space is needed | Passes, up to the new lifetime |
@@ -24,20 +24,20 @@ or deleted. A model that wrote none of those changes read each diff. The verdict
 
 ## Changed with the specification
 
-| Tests | Change | Source |
-|---|---|---|
-| repair: planner and emergency | Emergency repair ends at 5 holders, not 7. The sets of repairers are still exact, and the start and replacement times unchanged | Issue 15: "copy no more than P4 and safety need" |
-| repair, holdings, repairer: surplus | No uninterrupted hour before eviction. Seven better-ranked audited holders, retraction first and the check before the unlink remain | Issue 14, item 3. **DESIGN.md section 8 still states the hour, and deletion only for space** |
-| holdings: quota | A file that does not fit leaves the server not full | Issue 12 B |
-| auditor: receipts, churn, store fuzzing | A false receipt lasts until the file is proven. False progress follows the same rule, which is stricter for the cheat. A retired file cannot be proven | Issue 12 B and E |
-| audit: tracker | One auditor does not choose the cause | Issue 12 B |
-| client, catalog, ledger model, walkthrough, purge; checker: `explainsRead` | A replaced version stays readable. The checker accepts either outcome only if the format at the write is unknown | Issue 12 C |
-| gateway: `If-Range`, `Cache-Control`; wget and rclone | Dates validate a version; the commands are the manual's | Issue 12 D |
-| publish of keys and of purged bytes | More is refused | Issue 12 E |
-| bandwidth and gateway: monthly cap | A reserve for repair and audits | Issue 12 B |
-| gateway: entries in use, idle entries | The cache is on disk, and a stalled reader loses its entry | Issue 14, item 3 |
-| client: pacer, fallback map. download: newest-first queue, outage detection, remembered refusals, exploration, the smaller window of a starved process | The mechanisms are gone. The client's outage, cold-read and fault tests are unchanged | Issue 13, item 3 |
-| background, rawio, gossip in a large quorum | Removed, or one behavior for all sizes | Issue 13, item 5 |
+| Tests | Change |
+|---|---|
+| repair: planner and emergency | Emergency repair ends at 5 holders, not 7. The sets of repairers are still exact, and the start and replacement times unchanged. The aim was to copy no more than P4 and safety need |
+| repair, holdings, repairer: surplus | No uninterrupted hour before eviction. Seven better-ranked audited holders, retraction first and the check before the unlink remain. **The specification still stated the hour, and deletion only for space** |
+| holdings: quota | A file that does not fit leaves the server not full |
+| auditor: receipts, churn, store fuzzing | A false receipt lasts until the file is proven. False progress follows the same rule, which is stricter for the cheat. A retired file cannot be proven |
+| audit: tracker | One auditor does not choose the cause |
+| client, catalog, ledger model, walkthrough, purge; checker: `explainsRead` | A replaced version stays readable. The checker accepts either outcome only if the format at the write is unknown |
+| gateway: `If-Range`, `Cache-Control`; wget and rclone | Dates validate a version; the commands are the manual's |
+| publish of keys and of purged bytes | More is refused |
+| bandwidth and gateway: monthly cap | A reserve for repair and audits |
+| gateway: entries in use, idle entries | The cache is on disk, and a stalled reader loses its entry |
+| client: pacer, fallback map. download: newest-first queue, outage detection, remembered refusals, exploration, the smaller window of a starved process | The mechanisms are gone. The client's outage, cold-read and fault tests are unchanged |
+| background, rawio, gossip in a large quorum | Removed, or one behavior for all sizes |
 
 ## As strict or stricter
 

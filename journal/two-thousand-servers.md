@@ -12,7 +12,7 @@ A model did this work and its testing.
 | **Real processes for one server, its auditors and its targets; synthetic servers for the rest** | Chosen. Those have real links, and share one gossip store and one ledger. One more node learns everything from the subject, so that it sends what it receives |
 
 It omits votes, freshness certificates, trials with witnesses and round trips. The reads are therefore marked. At 20 million entries the subject also wrote the ledger's backup, which most servers do not.
-[The current figures](../docs/development/scale.md#one-server-among-2000) meet the row, and so did the code before this round's changes to audits and wake-ups: 1.49%, 27 kB/s and 290 MiB at most.
+[The current figures](../docs/development/scale.md#one-server-among-2000) meet the row, and so did the code before the changes to audits and wake-ups: 1.49%, 27 kB/s and 290 MiB at most.
 
 One run each, in phases of 45 s (60 s at 20 million), on a loaded machine:
 

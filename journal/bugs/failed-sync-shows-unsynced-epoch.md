@@ -1,6 +1,6 @@
 # A failed sync showed an epoch that a power loss then removed
 
-The lead developer, a model, found this while [testing device errors](../power-loss-runs.md). It is a loss, and 420af68 has it too.
+A model found this while [testing device errors](../power-loss-runs.md). It is a loss, and 420af68 has it too.
 
 **How it showed.** Four voters had ext4 on thin-provisioned devices, which ran out of space. `retire` exited 0. After a power loss every ledger lacked that epoch,
 and the voters never certified another: one run waited 6 minutes.

@@ -1,6 +1,6 @@
 # A partition multiplied the requests of reads and repairs
 
-The lead developer, a model, traced this from the [failed soak](../soak-after-fixes.md), whose worst minutes were its partitions.
+A model traced this from the [failed soak](../soak-after-fixes.md), whose worst minutes were its partitions.
 
 | Cause | Fix | Test, seen to fail without it |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A planned stop was recorded only after the exit
 
-**Found by** the lead developer, a model. On a heavily loaded machine, `make test-upgrades` failed 3 of 4 times, each with one "connection refused" during a planned stop.
+**Found by** a model. On a heavily loaded machine, `make test-upgrades` failed 3 of 4 times, each with one "connection refused" during a planned stop.
 
 **Cause.** The harness was wrong. Any server closes its listener before it exits, and `testnet.json` showed a stop only afterwards. The checker judges a read if its server
 answers a sweep later. A sweep dates a group of answers by the last one, up to 250 ms late, and load delays both that and the exit.

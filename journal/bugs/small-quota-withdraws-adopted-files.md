@@ -1,6 +1,6 @@
 # A small quota withdrew adopted files
 
-Found by the lead, a model, in a review of the [bound on adoption](adoption-fills-volume.md). No release had it.
+Found by a model in a review of the [bound on adoption](adoption-fills-volume.md). No release had it.
 An adopter of 420af68 with a quota of 1 MB and 100 files of 4 MiB was upgraded. It kept its links, but after 10 new files and 50 new modification times it had 61 of 110. 420af68 had all.
 
 **Cause.** That bound applied the quota to the hash trees, although the manual of 420af68 says that adopted files do not count.

@@ -1,7 +1,7 @@
 # The upgrade tests failed now and then
 
 **Found by** CI: `TestUpgradeOfServersAndFormatFailsNoReadOrSave` saw the last but one restarted server unverified for `open_challenge`, seconds after its restart.
-The lead developer, a model, repeated both upgrade tests, and found a second cause. In both, the test was wrong.
+A model repeated both upgrade tests, and found a second cause. In both, the test was wrong.
 
 ## Stale passes ended the wait
 
@@ -36,7 +36,7 @@ A reviewer, a model that did not write the change, read it and did not run these
 
 - The wait excuses a missed audit of every server, also of one that was not restarted. The old watch usually began at once, and would have caught a short lapse of such a server.
   A lapse that outlasts the two attestations but ends by itself passes too, as it would have if the old wait had seen it.
-  The lead developer then limited the excuse to restarted servers. 24 of 24 tests passed with that.
+  The excuse was then limited to restarted servers. 24 of 24 tests passed with that.
 - The checker excuses the refusal by a redirect's target, as said above. The current recorder follows no redirect and writes no prefix, so its record of the same run is judged as before.
 
 They are stricter in that any other cause, or a failed `/v1/servers`, fails the wait. The watch and the workload are unchanged.

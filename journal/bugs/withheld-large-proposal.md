@@ -12,4 +12,4 @@
 since evidence and the proposals of earlier releases are not replicated.
 
 A fix is left to try: replicate always. A build that does passed that test with 1.1 s, and took 4.1, 5.7 and 5.7 s for the six publishes that take 4.2 to 4.9 s.
-It sent up to three times the copies in virtual time, so it needs a measurement on separate machines, which this round does not have.
+It sent up to three times the copies in virtual time, so it needs a measurement on separate machines, which was not made.
