@@ -32,6 +32,13 @@ During the certificates of the chunks the machine was 55 to 85% idle. The voters
 | Above 512 MiB a command had a stage, and so one more epoch | 0.6 to 1.3 s | The limit is 2 GiB, which the first four batches of a stage upload without a certificate anyway | That epoch. I chose this knowing the size of the data set |
 | Each staged addition scanned the stage and the manifest | A quarter of a proposal's CPU time | One scan for each directory without files | 0.69 to 0.39 s for 37,000 files, one run each |
 
+Together, in three alternating quiet runs with equal seeds. Both goals are still missed.
+
+| Seconds | b01715cf | 2914846d | Goal |
+|---|---|---|---|
+| Mixed | 11.3, 15.7 (3.1 of them for freshness), 10.1 | 10.2, 8.6, 9.0 | 8 |
+| Chunks | 20.9, 20.5, 19.1 | 14.5, 13.6, 12.2 | 10 |
+
 ## What did not help
 
 These were switches in the traced build, of a few lines each.
