@@ -16,6 +16,7 @@ type MergeOptions struct {
 	FetchPlan func(ctx context.Context, choices, plan any) error
 	// Overwrite lists the files and directories in which the lost replacements, deletions and retirements are repeated,
 	// and Keep those in which the archive's versions stay. "/" is the root, and the longest match applies.
+	// A lost addition to a kept directory other than the root is saved under recovered/.
 	Overwrite, Keep []string
 	// FindLocalCopy returns the file in which that server may store the content with id.
 	FindLocalCopy func(id identity.Hash) string

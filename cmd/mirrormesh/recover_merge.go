@@ -23,7 +23,8 @@ func newRecoverMergeCommand(global *globalOptions) *cobra.Command {
 
 Lost additions return by themselves. A lost replacement, deletion or retirement would end a version that a later
 publish may have confirmed, so the command lists those and changes nothing until --overwrite or --keep names each.
-A lost file whose path the archive has changed or keeps is saved under recovered/.
+A lost file whose path the archive has changed or keeps is saved under recovered/. So is a lost addition
+to a directory that --keep names, other than /.
 
 Files are read from any server that has kept them. Afterwards each server deletes its abandoned ledger, unless that
 has later changes: run the command there too. Review --dry-run first, since former voters can forge a lost history.`,

@@ -14,7 +14,7 @@ import (
 type Choices struct {
 	// Overwrite repeats the lost replacements, deletions and retirements.
 	Overwrite []string `json:"overwrite"`
-	// Keep makes each of them a [Conflict].
+	// Keep makes each of them a [Conflict], and each lost addition too unless the match is the root.
 	Keep []string `json:"keep"`
 }
 
@@ -38,6 +38,13 @@ func (c Choices) Validate(archive manifest.Tree) error {
 		}
 	}
 	return nil
+}
+
+// forbidsAddition reports whether the longest match of path is kept, and is not the root. A lost file would mix two versions of that directory.
+func forbidsAddition(c Choices, path string) bool {
+	c.Keep = slices.DeleteFunc(slices.Clone(c.Keep), func(kept string) bool { return kept == "" })
+	_, isKept := c.findChoice(path)
+	return isKept
 }
 
 // findChoice reports which list has the longest match of path. Both results are false without a match.

@@ -139,7 +139,7 @@ func (p *planner) planPath(path string) {
 		}
 	}
 	if firstEpoch := p.findFirstLostChange(lost, kept); firstEpoch != 0 && !isRetiredSince(final, lost, kept) {
-		p.planFinalState(path, lost.find(func(entry manifest.Entry) bool { return entry.IsLiveAt(firstEpoch - 1) }), final, kept)
+		p.planFinalState(path, lost.find(func(entry manifest.Entry) bool { return entry.IsLiveAt(firstEpoch - 1) }), final, lost, kept)
 	}
 }
 
@@ -148,13 +148,25 @@ func isRetiredSince(version manifest.Entry, lost, kept history) bool {
 	return kept.countVersions(version.Object, true) > lost.countVersions(version.Object, true)
 }
 
+// hasPublishedVersion reports whether kept has a version that neither lost nor a merge has added.
+func hasPublishedVersion(p *planner, lost, kept history) bool {
+	return slices.ContainsFunc(kept, func(version manifest.Entry) bool {
+		isMerged, err := changeset.IsAddedByMerge(p.table, version)
+		p.err = cmp.Or(p.err, err)
+		return !isMerged && !exists(lost.findShared(version))
+	})
+}
+
 // planFinalState repeats the change of path from prior to final. Either is the zero entry if the path had no file.
-func (p *planner) planFinalState(path string, prior, final manifest.Entry, kept history) {
+func (p *planner) planFinalState(path string, prior, final manifest.Entry, lost, kept history) {
 	current := kept.find(manifest.Entry.IsLive)
 	// An earlier step may have retired prior.
 	isUnchanged := current.Object == prior.Object || (!exists(current) && prior.IsRetired())
-	if _, isKept := p.choices.findChoice(path); isKept && exists(current) {
-		isUnchanged = false
+	if exists(current) {
+		_, isKept := p.choices.findChoice(path)
+		isUnchanged = isUnchanged && !isKept
+	} else if isUnchanged {
+		isUnchanged = !forbidsAddition(p.choices, path) && !hasPublishedVersion(p, lost, kept)
 	}
 	switch {
 	case final.Object == current.Object:

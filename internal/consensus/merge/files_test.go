@@ -131,6 +131,8 @@ func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
 		{"superseded addition", "b=1 b=2", "", "a=0 b=2 recovered/epoch-2/b=1", 0},
 		{"same change", "a=1", "a=1", "-a=0 a=1", 0},
 		{"same change, then retired", "b=1", "b=1 !b", "a=0 !b=1", 0},
+		{"addition of a path that was added and deleted", "b=1", "b=2 -b", "a=0 -b=2 recovered/epoch-2/b=1", 1},
+		{"addition of a path that was added and retired", "b=1", "b=2 !b", "a=0 !b=2 recovered/epoch-2/b=1", 1},
 		{"two replacements", "a=1", "a=2", "-a=0 a=2 recovered/epoch-2/a=1", 1},
 		{"replacement of a retired file", "a=1", "!a", "!a=0 recovered/epoch-2/a=1", 1},
 		{"deletion of a replaced file", "-a", "a=2", "-a=0 a=2", 1},
@@ -162,6 +164,30 @@ func TestMergeOfANewerHolderRetiresWhatAnOlderOneRestored(t *testing.T) {
 	archive.merge(newer, older.Header.Epoch, overwriteAll)
 	if actual, expected := archive.describe(selectAll), "-a=0 a=3 !b=1 c=4 !recovered/epoch-3/a=2"; actual != expected {
 		t.Errorf("versions=%q, expected %q", actual, expected)
+	}
+}
+
+func TestMergeOfANewerHolderAddsWhatAnOlderOneDeleted(t *testing.T) {
+	older := newBranch(t, "a=0")
+	archive := older.fork(100)
+	for _, step := range []string{"b=1", "-b", "b=2"} {
+		newer := older.fork(0).applySteps(step)
+		archive.merge(newer, older.Header.Epoch, overwriteAll)
+		older = newer
+	}
+	if actual, expected := archive.describe(selectAll), "a=0 -b=1 b=2"; actual != expected {
+		t.Errorf("versions=%q, expected %q", actual, expected)
+	}
+}
+
+// A lost file in a directory that was published again would mix two versions of it.
+func TestMergeAddsNothingToAKeptDirectory(t *testing.T) {
+	base := newBranch(t, "d/a=0")
+	lost, archive := base.fork(0).applySteps("d/a=1 d/b=1 e=1"), base.fork(100).applySteps("d/a=2")
+	conflicts := archive.merge(lost, base.Header.Epoch, Choices{Overwrite: []string{""}, Keep: []string{"d"}}).Conflicts
+	expected := "-d/a=0 d/a=2 e=1 recovered/epoch-2/d/a=1 recovered/epoch-3/d/b=1"
+	if actual := archive.describe(selectAll); actual != expected || len(conflicts) != 2 {
+		t.Errorf("versions=%q conflicts=%+v, expected %q and conflictCount=2", actual, conflicts, expected)
 	}
 }
 
