@@ -58,6 +58,11 @@ Only the challenger's verdict named the lost chunk, and the auditors after the d
 `wrong-bytes-selective` was verified in 3.5% of one record's views: for about 40 s after the heal, and 25 s in a later partition. New auditors inherit no failed public read. That is not fixed. By calculation it is under 1% of a full run.
 `drop-parts-silent` stayed unverified, and no offline server was shown as verified.
 
+## The later windows
+
+One run with 43 servers, `-accelerate 10` and 600 reads a second covered 62 minutes of the policy, with seed 501. It kept every rule that it exercised and every limit on resources, and no unexpected file remained.
+From window 0 to 4, memory grew by 4.8%. From 3 to 4, objects grew by 0.1% and other files by 1.6%. It failed only because its partition of 3 s cannot exercise "no epoch without a quorum".
+
 ## Open
 
 - The cold start at second 240 has a margin of about two: reads may take 10 s. It coincides with the first repairs, the first extended rankings, and scans of the files at risk.
