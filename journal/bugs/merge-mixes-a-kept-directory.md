@@ -2,7 +2,7 @@
 
 **Problem.** A lost history had added files to a directory. After the recovery, `publish --replace --delete` saved a version without them.
 `recover merge --overwrite / --keep DIRECTORY` added them again and exited 0, so the directory had 9 files of one version and 3 of another until the next `publish`.
-The final check of the promises found it in the third of its recovery runs, as 12 mixed listings and 14 old, unmarked reads. The tester, who also wrote the fix, is a model.
+The [final check](../final-check-of-the-promises.md) found it in the third of its recovery runs, as 12 mixed listings and 14 old, unmarked reads. The tester, who also wrote the fix, is a model.
 
 | Cause | Fix | Test, which failed before |
 |---|---|---|
