@@ -118,3 +118,6 @@ One read that began after the loss failed. The three runs started 153 to 411 rep
 
 [With 150 servers](reads-on-separate-machines.md#the-load-of-a-reader-machine), the p99 was under 400 when a reader machine carried 70 MB/s, and 1,000 to 2,700 at 140.
 Does that hold for 600 servers, 2 million entries and 700 Sybils, beside the peer on the same machines? The plan has 280 readers at 80 MB/s, which is what a limit of 2,048 vCPUs allows.
+
+More than 500 machines were refused again. 400 servers leave 93 readers, which now got 8 vCPUs each; they still decided the p99.
+The remaining question is whether the size of the mesh or the load of a reader does so. The largest mesh with about 75 MB/s for each reader has 328 servers and 165 readers.
