@@ -104,7 +104,7 @@ One-shot readers, which have no backlog, had a lower p99 than warm ones in all t
 **The loss of the fastest tenth** is hidden by those readers. On the half of the readers that were fastest before it, the p99 rose from 432 in the 20 s before to 1,024 in the 10 s after, or 2.4 times.
 One read that began after the loss failed. The three runs started 153 to 411 repairs each, nearly all for shards below four holders.
 
-## What stands in the way
+## What stood in the way after the second table
 
 - **The machines.** A starved reader cannot meet 500 ms with any protocol: the peer's p99 moved from 1,285 to 2,217 between two sets of machines. Two such readers of 93 decide the p99.
   An older commit had 911 on 766 machines with 140 MB/s for each reader, against 160 here. Its stolen time was not measured, so a regression since then is neither shown nor ruled out.
@@ -121,3 +121,65 @@ Does that hold for 600 servers, 2 million entries and 700 Sybils, beside the pee
 
 More than 500 machines were refused again. 400 servers leave 93 readers, which now got 8 vCPUs each; they still decided the p99.
 The remaining question is whether the size of the mesh or the load of a reader does so. The largest mesh with about 75 MB/s for each reader has 328 servers and 165 readers.
+
+## Third table: commit daa3de7e
+
+It adds [the new admission window](admission-window.md), [suspects](suspects.md) and [split pieces](distant-holders.md). No answer was wrong, and the checker found no violation in the two recorded runs.
+Both meshes have 2 million entries and 700 running Sybils, on different sets of 500 machines. **Neither is the full size.** The mesh's runs last 60 s and the peer's 40 s. Only a mesh's first run has empty caches.
+
+| Run, in this order | Warm | Without starved readers | Failed | One-shot | Plain |
+|---|---|---|---|---|---|
+| *400 servers, 13,300 reads/s; 93 readers with 8 vCPUs and 167 MB/s each* | | | | | |
+| Limit | 22; 126 | | 0 | 62; 173 | 42; 141 |
+| Seed 10301 | **50; 1,078** | 46; 742 | 0 of 799,936 | 123; 1,165 | 202; 2,450 |
+| The peer, the same seed | 148; 1,684 | 145; 1,501 | 24 | 307; 2,628 | 308; 2,585 |
+| Seed 10302, recorded, the fastest tenth paused from 45 s | **44; 1,203** | 41; 718 | **53** | 124; 1,757 | 181; 2,931 |
+| *328 servers, 10,900 reads/s; 165 readers with 4 vCPUs and 71 MB/s each* | | | | | |
+| Limit | 22; 121 | | 0 | 62; 156 | 42; 143 |
+| Seed 10401 | 41; 497 | 37; 430 | 0 of 655,184 | 116; 683 | 191; 1,277 |
+| The peer, the same seed | 144; 1,091 | 146; 1,069 | 1 | 307; 1,646 | 312; 1,771 |
+| Seed 10402, recorded, `asia` paused from 45 s | **47; 831** | 42; 799 | 0 | 117; 1,960 | 219; 2,306 |
+| Its first 45 s | **46; 517** | | 0 | | |
+| Seed 10403 | 39; 475 | 36; 385 | 0 | 111; 654 | 180; 1,340 |
+
+So the load of a reader machine decides more than the size of the mesh. With light readers the p99 is 475 to 517, four times the limit and 0.46 of the peer's.
+That ratio compares 60 s with 40 s. The mesh's first 30 s had 614, which is 0.56 of the peer's, and its last 30 s had 357. The peer's p99 hardly changes with time.
+The split of 328 and 165 was chosen after the first mesh had missed, and a margin of 3 ms is far below the spread between seeds.
+
+| Phase, 328 servers, s | Half of the machines | 90% | Last | Up to 90%: user, kernel, stolen, disk, idle | Why the last was last |
+|---|---|---|---|---|---|
+| Write the ledger and objects (equipment) | 41.6 | 54.6 | 160.5 | 58, 32, 2, 1, 8% | More work: one of 5 fast servers in `oc`. 29% disk |
+| Start | 2.3 | 2.5 | 32.5 | 17, 18, 5, 1, 59% | More work: 117 Sybils on one machine |
+| Become verified, from the last start | 0 | 0.1 | 26.7 | | Waiting for audits |
+
+| During the reads of seed 10401 | User | Kernel | Stolen | Disk | Idle | Link use | The program, % of a core | The peer: busy; its reader |
+|---|---|---|---|---|---|---|---|---|
+| Readers | 5% | 14% | 15% | 0% | 66% | | 30 | 28%; 15% of a core |
+| Servers at 2,000 Mbit/s | 9% | 23% | 18% | 1% | 50% | 56% | 42 | 38% |
+| At 500 | 12% | 21% | 12% | 0% | 55% | 46% | 14 | 38% |
+| At 50 | 4% | 5% | 6% | 0% | 86% | 4% | 4 | 19% |
+| Sybils | 72% | 22% | 5% | 0% | 1% | | | |
+
+| Warm reads of seed 10401, mean ms | Count | Lookup | Reader's window | Offline | Cheat | Busy server | Set-up and round trip | Other region | Cache's fetch | Queue and transfer | Process |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Fastest 90% | 566,001 | 24 | 0 | 0 | 0 | 0 | 15 | 1 | 0 | 9 | 1 |
+| Slowest 1%, up to 256 KiB | 530 | **210** | 0 | 43 | 40 | 44 | 129 | 74 | 176 | 16 | 13 |
+| 256 KiB to 4 MiB | 2,167 | 114 | 36 | 19 | 10 | 129 | 100 | **170** | 35 | 126 | 7 |
+| Larger | 3,592 | 51 | 122 | 10 | 6 | **336** | 68 | 152 | 24 | 123 | 6 |
+
+**Why the last reads were last.** With light readers: large files, cold clients, and slower servers. 57% of the slowest reads were above 4 MiB, and waited for a late server or for another region.
+The p99 of all reads fell from 860 in the first 10 s to about 400 after 30 s. Later runs, with filled caches but new clients, began at 621 and 786. The six worst readers had a fifth of the slowest reads.
+With heavy readers, six machines had half of them in seed 10301 and 72% in seed 10302. Eight vCPUs lowered the mean stolen time to 7%, but single readers still lost 35 to 55%.
+
+**Failures at the peak.** Pausing `asia` gave 1,459 in the next 10 s, 2.8 times the 517 before it, and no read failed. Pausing the fastest tenth gave 1,841, about twice the 835 to 1,080 before it.
+Of that run's 53 failures, 22 were reads above 2 MiB that began before the pause, nearly all on one reader that lost 55% of its CPU time. The other 31 were files of four shards, after the pause.
+Every holder in their errors was paused, down or cheating, but the errors are truncated, so it is not shown that all seven were.
+
+In seed 10301, up to 27 servers without a fault were unverified at once; in the other runs at most 2. That was not traced. The runs started 54 to 174 repairs, and ended with 6.97 to 6.99 copies.
+
+## What stands in the way now
+
+- **Machines.** The full size needs about 890 with light readers, and 500 were available.
+- **The reader's CPU time,** twice the peer's, with 4% more bytes received. That decides whether a starved machine falls behind.
+- **New clients.** Their first 30 s have 1.7 times the later p99, and a lookup is half of a typical read.
+- **Bytes.** Servers send 1.10 to 1.14 for each one delivered, against the peer's 1.05 to 1.06, both with headers.
