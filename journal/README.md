@@ -256,6 +256,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [independent-test-of-the-window-and-suspects](independent-test-of-the-window-and-suspects.md) | An independent test of the admission window, suspects and split pieces |
 | [independent-test-of-reads](independent-test-of-reads.md) | An independent test of lagging servers, shard hints and the congested reader |
 | [final-check-of-the-promises](final-check-of-the-promises.md) | The final check: mounts, relayed uploads, atomic publishes and recoveries under faults |
+| [final-check-of-the-packages](final-check-of-the-packages.md) | The final check of the README, the three packages, the files that users write and the documents |
 | [testing-aggregate-signatures](testing-aggregate-signatures.md) | Testing aggregate signatures, `--no-wait` and Restart |
 
 ## Reviews, and lists of suspected bugs

@@ -62,6 +62,8 @@ One script still showed its bug and nine failed their set-up. A model adapted a 
 | Among up to 32 servers, relay jobs may [wait for each other](upload-relay.md#a-deadlock-among-more-than-32-servers) for 3 s if their requests exceed their window | Inferred from the code. Not seen |
 | A [split request](independent-test-of-the-window-and-suspects.md#split-pieces) may leave wrong bytes in a later part unreported. It returns none of them | Read from the code |
 | A configured disk that was marked before a key rotation is accepted by another server with the same data directory | A stated rule of [the marker](../docs/design/storage.md#disks). Not tried |
+| A resumed upload under faults [takes two to four times as long](final-check-of-the-promises.md#open) as its holders' caps need | The cause is not traced |
+| A malformed `Issued` date of a `datacite.json` is [ignored with no warning](final-check-of-the-packages.md#open) | The page still has the right year |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
 | Readers ask an unverified server when no verified holder is left | Intended: the bytes are verified. The promise that such a server gets no reads omits this |
 | Holders that refuse readers, cheats that stop after a partition, outsourcing, Byzantine auditor majorities, range reads by SHA-256, plain clients, old archive files, publishers' authority, bandwidth | Assumptions and limits of the [threat model](../docs/design/threat-model.md) |
