@@ -12,7 +12,11 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // generateLargeChange returns files whose change has about 1.2 MB, so that its hedge follows after 37 s.
@@ -121,4 +125,20 @@ func TestFailedSourceCheckPublishesNothing(t *testing.T) {
 	if _, resolveErr := reader.Resolve(t.Context(), "new", 0); !errors.Is(err, expected) || !errors.Is(resolveErr, client.ErrNotFound) {
 		t.Errorf("Publish = %v and Resolve = %v, expected the error of the check and ErrNotFound", err, resolveErr)
 	}
+}
+
+func TestKnownIssueUploadReportsNoProgressBeforeItsCertificate(t *testing.T) {
+	t.Parallel()
+	var reportedBytes, bytesAtSubmission atomic.Int64
+	_, _, publisher := startWritableMesh(t, func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
+		if mesh.Source.CheckChange(change) == nil {
+			bytesAtSubmission.Store(reportedBytes.Load())
+		}
+		return certifyChange(mesh, serverIndex, change)
+	})
+	options := client.PublishOptions{OnProgress: func(_ int, byteCount int64) { reportedBytes.Add(byteCount) }}
+	_, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("new", storedText)}, options)
+	require.NoError(t, err)
+	require.Equal(t, "reportedBytes", reportedBytes.Load(), int64(len(storedText)))
+	knownissue.ExpectFailure(t, bytesAtSubmission.Load() > 0, "reportedBytes=%d after all uploads", bytesAtSubmission.Load())
 }

@@ -44,7 +44,7 @@ There were 608 confirmed writes, and 10,173 reads through mounts. An answer can 
 | P4: repair starts in 2 minutes | 109 files with 1 to 3 copies | Kept: all had 4, 17 s after their holders became unverified |
 | P6: sampling catches a loss of 1% | 1 cheat | Kept: excluded after 7 s |
 
-The checker permits four things around a recovery. The first three are documented.
+The checker permits four things around a recovery. The first three are documented, and the last is a known issue.
 
 - Until the merge ends, lost saves are absent or old.
 - A skipped epoch answers 410.
@@ -72,7 +72,7 @@ An instrumented build of 9bc520de showed that the scenarios reach the newest cod
 ## Open
 
 - **A resumed upload under these faults is slow.** By the cap, a holder needs at most 38 s. Six took 68, 100, 112, 140, 144 and over 150 s. The last was killed by the harness, and its repetition took 15 s.
-  The cause is not traced. In one, the holders received the largest file in successive groups, while repair shared their caps. The progress line stayed at `stored 0/506 files, 0 B/s` until the whole batch was stored. Neither has a test.
+  The cause is not traced. In one, the holders received the largest file in successive groups, while repair shared their caps. The progress line stayed at `stored 0/506 files, 0 B/s` until the whole batch was stored. Only that line [has a test](review-of-the-last-changes.md#new-known-issues).
 - The same faults leave surplus copies: three quarters of the files had more than seven.
 - A merge still adds a lost file to a republished directory that no `--keep` names.
 

@@ -59,10 +59,11 @@ One script still showed its bug and nine failed their set-up. A model adapted a 
 | Beside constant eviction, a read through one of fsspec's caches can raise an error | The remainder of a fix. No test was written |
 | Reads time out in the [soak](soak-after-fixes.md) | `make soak` shows it, and takes an hour and the whole machine |
 | A batch above 2 MiB that fills every server [keeps 5 or 6 audited holders](independent-test-of-publishing.md#open) | It showed in 2 of 3 runs of 3 minutes, and was [fixed later](bugs/relayed-upload-onto-full-servers.md) |
-| Among up to 32 servers, relay jobs may [wait for each other](upload-relay.md#a-deadlock-among-more-than-32-servers) for 3 s if their requests exceed their window | Inferred from the code. Not seen |
-| A [split request](independent-test-of-the-window-and-suspects.md#split-pieces) may leave wrong bytes in a later part unreported. It returns none of them | Read from the code |
-| A configured disk that was marked before a key rotation is accepted by another server with the same data directory | A stated rule of [the marker](../docs/design/storage.md#disks). Not tried |
-| A resumed upload under faults [takes two to four times as long](final-check-of-the-promises.md#open) as its holders' caps need | The cause is not traced |
+| A resumed upload under faults [takes two to four times as long](final-check-of-the-promises.md#open) as its holders' caps need, and leaves surplus copies | The cause is not traced, so no fixture can show it. Its progress line has a test |
+| One `publish` of 37,000 chunks timed out on a machine at a load average of 600 | Seen once, and not diagnosed |
+| Auditors' plain reads [add 3 to 4 s](publishing-at-the-limit.md#what-stands-in-the-way) to a `publish` in an archive without readers | Seen in 3 of about 25 runs. The audits are random |
+| On 400 separate servers, up to 27 without a fault were [unverified at once](where-the-time-goes.md#third-table-commit-daa3de7e) | Seen in one run, and not traced. It needs those machines |
+| Plain reads of absent files [get 503](soak-and-cold-clients.md#open) while a bulk publish saturates the machine | Seen 7 times in one of three shortened soaks |
 | A malformed `Issued` date of a `datacite.json` is [ignored with no warning](final-check-of-the-packages.md#open) | The page still has the right year |
 | Formats 1 and 2 | `admin upgrade` is the fix. Ordinary tests pin several of the old rules |
 | Readers ask an unverified server when no verified holder is left | Intended: the bytes are verified. The promise that such a server gets no reads omits this |

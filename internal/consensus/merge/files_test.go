@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -249,9 +250,7 @@ func TestMergeOfRandomHistoriesLosesNoVersion(t *testing.T) {
 			}
 		}
 		for _, version := range lost.listEntries() {
-			isAccounted := slices.ContainsFunc(after, func(entry manifest.Entry) bool { return entry.Object == version.Object && !entry.IsRetired() }) ||
-				slices.ContainsFunc(before, func(entry manifest.Entry) bool { return entry.Object == version.Object && entry.RetiredEpoch > 100 })
-			if !version.IsRetired() && !isAccounted && len(plan.Undecided) == 0 {
+			if !version.IsRetired() && !isAccountedFor(version, before, after) && len(plan.Undecided) == 0 {
 				t.Errorf("seed=%d: version=%+v of lost=%q is missing from archive=%q", seed, version, lost.describe(selectAll), archive.describe(selectAll))
 			}
 		}
@@ -287,4 +286,48 @@ func TestRestoredVersionIsNoLostRetirement(t *testing.T) {
 			t.Errorf("reason=%q: PlanFiles = %+v, %v; expected removalCount=%d", lost.Reason, plan, err, expectedCount)
 		}
 	}
+}
+
+func TestMergeOfRandomHistoriesChangesNothingInAKeptDirectory(t *testing.T) {
+	isKept := func(entry manifest.Entry) bool { return entry.Path == "a" || entry.Path == "a/b" }
+	choices := Choices{Overwrite: []string{""}, Keep: []string{"a"}}
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		base := newBranch(t, "").applyRandomSteps(random, 3)
+		lost, archive := base.fork(0).applyRandomSteps(random, 6), base.fork(100).applyRandomSteps(random, int(seed%3)*2)
+		expected, before := archive.describe(isKept), archive.listEntries()
+		archive.merge(lost, base.Header.Epoch, choices)
+		if actual := archive.describe(isKept); actual != expected {
+			t.Errorf("seed=%d: kept versions=%q, expected %q", seed, actual, expected)
+		}
+		for _, version := range lost.listEntries() {
+			if !version.IsRetired() && !isAccountedFor(version, before, archive.listEntries()) {
+				t.Errorf("seed=%d: version=%+v is missing from archive=%q", seed, version, archive.describe(selectAll))
+			}
+		}
+	}
+}
+
+// isAccountedFor reports whether the content of version is readable after a merge, or was retired between the recovery and that merge.
+func isAccountedFor(version manifest.Entry, before, after []manifest.Entry) bool {
+	return slices.ContainsFunc(after, func(entry manifest.Entry) bool { return entry.Object == version.Object && !entry.IsRetired() }) ||
+		slices.ContainsFunc(before, func(entry manifest.Entry) bool { return entry.Object == version.Object && entry.RetiredEpoch > 100 })
+}
+
+// The case "retired addition" of TestMergeRepeatsOnlyUnopposedChanges changes with the fix.
+func TestKnownIssueMergeForgetsARetiredAddition(t *testing.T) {
+	base := newBranch(t, "a=0")
+	lost, archive := base.fork(0).applySteps("b=1 !b"), base.fork(100)
+	archive.merge(lost, base.Header.Epoch, overwriteAll)
+	latest, isFound, err := archive.Tree.Latest("b")
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, isFound && latest.IsRetired(), "versions=%q after the merge of a retired path=b", archive.describe(selectAll))
+}
+
+func TestKnownIssueMergeAddsToARepublishedDirectory(t *testing.T) {
+	base := newBranch(t, "d/a=0")
+	lost, archive := base.fork(0).applySteps("d/a=1 d/b=1"), base.fork(100).applySteps("d/a=2")
+	archive.merge(lost, base.Header.Epoch, Choices{Keep: []string{""}})
+	actual := archive.describe(func(entry manifest.Entry) bool { return entry.IsLive() && strings.HasPrefix(entry.Path, "d/") })
+	knownissue.ExpectFailure(t, actual == "d/a=2", "live versions=%q after a merge that keeps the root", actual)
 }

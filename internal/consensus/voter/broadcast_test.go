@@ -1,7 +1,9 @@
 package voter
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -129,4 +131,24 @@ func TestVotersUseACopyThatArrivesAfterItsProposal(t *testing.T) {
 		}
 		c.waitUntil("the change is certified", 100*time.Millisecond, func() bool { return c.servers[proposer].ledger.CheckChange(change) != nil })
 	})
+}
+
+// The publisher then submits the change to another voter, which may or may not have its copy.
+func TestChangeIsCertifiedOnceAfterItsBroadcasterIsCutOff(t *testing.T) {
+	for _, messageCount := range []int64{2, 7} { // The first 6 messages are the copies.
+		runCertifiedCluster(t, 2000, nil, func(c *cluster, _ *methodCounter) {
+			var sentCount atomic.Int64
+			c.mesh.SetFilter(func(from, to signing.PublicKey, _ string) bool {
+				if from == c.getKey(0) {
+					return sentCount.Add(1) <= messageCount
+				}
+				return to != c.getKey(0) || sentCount.Load() <= messageCount
+			})
+			change, expected := c.newLargeChange(100), c.servers[0].ledger.Current().Header.Epoch+1
+			ctx, cancel := context.WithTimeout(c.t.Context(), 3*time.Second)
+			defer cancel()
+			_, _ = c.servers[0].Submit(ctx, change) // The outcome does not reach this voter.
+			require.Equal(c.t, "epoch", c.submit(6, change, 5*time.Second), expected)
+		})
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
@@ -12,6 +14,8 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 type fakeCatchup struct {
@@ -191,4 +195,18 @@ func TestServerBehindItsCertificateMarksFilesAndReportsNoMiss(t *testing.T) {
 	if _, isConfirmed, err := catalog.ConfirmEpoch(t.Context()); err != nil || isConfirmed {
 		t.Errorf("ConfirmEpoch reports isConfirmed=%t, %v; expected false", isConfirmed, err)
 	}
+}
+
+func TestKnownIssueReadJustBeforeCatchUpIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog, store, peers := newTestCatalog(t)
+		store.Publish(map[string][]byte{"f": []byte("x")})
+		peers.ready = make(chan struct{})
+		time.AfterFunc(500*time.Millisecond, func() { close(peers.ready) })
+		_, earlyErr := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch))
+		<-peers.ready
+		_, err := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch))
+		require.NoError(t, err)
+		knownissue.ExpectFailure(t, earlyErr == nil, "Resolve = %v half a second before the server has caught up", earlyErr)
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -34,4 +35,17 @@ func TestConfiguredDiskIsForeignOnlyWhileBothKeysAreActive(t *testing.T) {
 			t.Errorf("%s: Probe = %v, expected %v", name, actual, test.expected)
 		}
 	}
+}
+
+// The first server has marked the disk with its former key, and has used it since with the new one.
+func TestKnownIssueDiskMarkedBeforeARotationIsAcceptedByAnotherServer(t *testing.T) {
+	archive, directory := membershiptest.New(2, 2), t.TempDir()
+	store := ledgertest.Open(t, archive)
+	openDisk := func(key signing.PrivateKey) *backend.Removable {
+		options := newDiskOptions(Config{ArchiveID: archive.ID, DataDirectory: "/data", Server: key.Public(), Ledger: store.Ledger})
+		return backend.NewRemovable(backend.OS, directory, options.Marker, time.Minute)
+	}
+	require.NoError(t, openDisk(membershiptest.DeriveKey("former")).Mark(nil, false), openDisk(archive.ServerKeys[0]).Probe())
+	err := openDisk(archive.ServerKeys[1]).Probe()
+	knownissue.ExpectFailure(t, errors.Is(err, backend.ErrUnmounted), "Probe = %v for another server's disk", err)
 }

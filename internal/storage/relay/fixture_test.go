@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-const holderCount = 3
+const holderCount = 4
 
 var archive = membershiptest.New(holderCount, holderCount)
 
@@ -135,10 +136,13 @@ func (h *holder) pushUpload(upload testUpload, body io.Reader) error {
 
 func (h *holder) startJob(t *testing.T, id string, upload testUpload, sources ...uint32) {
 	t.Helper()
+	h.startJobWithSources(t, id, upload, slices.Repeat([][]uint32{sources}, len(upload.objects)))
+}
+
+func (h *holder) startJobWithSources(t *testing.T, id string, upload testUpload, sourcesByObject [][]uint32) {
+	t.Helper()
 	offer := h.newOffer(upload)
-	for range upload.objects {
-		offer.Sources = append(offer.Sources, sources)
-	}
+	offer.Sources = sourcesByObject
 	header := protocol.UploadHeader{Offer: signing.Sign(archive.PublisherKey, archive.ID, offer)}
 	_, err := h.postUpload(protocol.UploadIDParameter+"="+id, bytes.NewReader(protocol.EncodeUploadHeader(header)))
 	require.NoError(t, err)

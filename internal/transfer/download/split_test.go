@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -118,4 +120,36 @@ func TestCacheFillIsNotSplit(t *testing.T) {
 	if actual := distant.requestCount.Load(); actual != 1 {
 		t.Errorf("requestCount=%d, expected 1, whose proof covers the piece", actual)
 	}
+}
+
+// The first part is refused only after the client has read the wrong bytes and closed their connection.
+func TestKnownIssueFailedPartHidesWrongBytesOfALaterOne(t *testing.T) {
+	object, rejected := newTestObject(splitObjectBytes), make(chan struct{}, 8)
+	var hasRefused atomic.Bool
+	distant := object.startMirror(t, func(writer http.ResponseWriter, request *http.Request, body []byte) {
+		if isLaterPart(request) {
+			body[len(body)/2] ^= 1
+			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+			_, _ = writer.Write(body[:len(body)-1]) // The last byte keeps the response open.
+			writer.(http.Flusher).Flush()
+			<-request.Context().Done()
+			rejected <- struct{}{}
+			return
+		}
+		select {
+		case <-rejected:
+			hasRefused.Store(true)
+			sendStatus(http.StatusNotFound)(writer, request, body)
+		case <-request.Context().Done():
+		}
+	})
+	distant.Region = "us"
+	var reportCount atomic.Int64
+	downloader := newSplittingDownloader(t)
+	downloader.options.OnWrongBytes = func(Mirror, content.Object, int64) { reportCount.Add(1) }
+	mirrors := []Mirror{distant.Mirror, object.startMirror(t, sendBody).asUnverified()}
+	_, err := downloader.Read(t.Context(), Request{Object: object.Object, Mirrors: mirrors}, io.Discard)
+	require.NoError(t, err)
+	require.Equal(t, "hasRefused", hasRefused.Load(), true)
+	knownissue.ExpectFailure(t, reportCount.Load() > 0, "reportCount=%d after wrong bytes in a later part", reportCount.Load())
 }

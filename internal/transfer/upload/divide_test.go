@@ -1,12 +1,18 @@
 package upload
 
 import (
+	"context"
+	"net/http"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
@@ -72,4 +78,49 @@ func TestLargePushesToSeveralFeedersAreStriped(t *testing.T) {
 			require.Equal(t, "distinct items", len(slices.Compact(indexes)), test.itemCount)
 		})
 	}
+}
+
+func TestStripedBatchOutlastsAKilledFeeder(t *testing.T) {
+	const itemCount, size, killedIndex = 40, 8 << 20, 0
+	testWithJobs(t, func(t *testing.T) {
+		mesh := &linkMesh{archive: membershiptest.New(7, 7), getBytesPerSecond: func(int) int64 { return 20 << 20 }, getEpoch: func() uint64 { return 0 }}
+		for index, linkMbit := range []int{2000, 2000, 500, 500, 500, 500, 500} {
+			mesh.archive.Genesis.Members.Servers[index].LinkMbit = linkMbit
+		}
+		batch, killTime := mesh.newBatch(itemCount, size), time.Now().Add(time.Second)
+		var interruptedCount atomic.Int64
+		getRelays(batch).holders = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Host != strconv.Itoa(killedIndex) {
+				return mesh.RoundTrip(request)
+			}
+			ctx, cancel := context.WithDeadline(request.Context(), killTime)
+			defer cancel()
+			isStartedPush := ctx.Err() == nil && !request.URL.Query().Has(peerParameter)
+			response, err := mesh.RoundTrip(request.WithContext(ctx))
+			if err != nil && isStartedPush {
+				interruptedCount.Add(1)
+			}
+			return response, err
+		})
+		signers := make([]map[signing.PublicKey]bool, itemCount)
+		require.NoError(t, batch.Run(t.Context(), func(receipts []changeset.AttachedReceipt) error {
+			for index := range signers {
+				signers[index] = map[signing.PublicKey]bool{}
+				for _, receipt := range receipts {
+					if slices.Contains(receipt.OperationIndexes, uint32(index)) {
+						signers[index][receipt.Server] = true
+					}
+				}
+			}
+			return nil
+		}))
+		if interruptedCount.Load() < 2 || time.Since(killTime) > time.Minute {
+			t.Errorf("interruptedCount=%d duration=%v, expected several stripes and at most a minute", interruptedCount.Load(), time.Since(killTime))
+		}
+		for index, servers := range signers {
+			if len(servers) < batch.Policy.ReceiptCount {
+				t.Errorf("index=%d has signerCount=%d, expected %d", index, len(servers), batch.Policy.ReceiptCount)
+			}
+		}
+	})
 }
