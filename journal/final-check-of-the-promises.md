@@ -83,3 +83,11 @@ An instrumented build of 9bc520de showed that the scenarios reach the newest cod
 - Snapshots of whole machines with their anchors, recoveries by operators' keys, archives of up to three voters, changes of members, and Sybil servers.
 - Wrong clocks on clients, and a site cache that lies. Mounts without root.
 - Two writers of one directory at once; purges, reverts and imports; Python, ZIP and redirects; partial holders in `status`; formats 1 to 3.
+
+## The scripts of earlier bugs
+
+A model ran all 153 once, on the product code of ed2119cc, at low priority beside a soak. 142 pass. The same nine as before fail their set-up, and [adapted copies](known-issues.md) stand for them.
+
+- `backup-behind-archive-file` shows, since it follows the procedure of format 3.
+- `paused-server-stalls-publish` showed for the first time: 22.6 and 26.0 s, against its limit of 25, while five other scripts ran. Three repetitions beside only the soak passed.
+  Their 75 publishes took 0.6 to 11.8 s, but for one of 20.4. Load is the probable cause, and was not proved; the slow ones were not traced.
