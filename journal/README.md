@@ -230,6 +230,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [where-the-time-goes](where-the-time-goes.md) | Where the time of a read goes, on 500 machines |
 | [two-thousand-servers](two-thousand-servers.md) | One server among 2,000 |
 | [figures-of-9d1407e5](figures-of-9d1407e5.md) | The figures of 9d1407e5, against 242c180e |
+| [figures-of-ed2119cc](figures-of-ed2119cc.md) | The figures of ed2119cc, against b01715cf, and those before format 4 |
 
 ## Checks of the promises
 
