@@ -77,3 +77,21 @@ From window 0 to 4, memory grew by 4.8%. From 3 to 4, objects grew by 0.1% and o
 - That `chrt -i` keeps other work from taking the soak's CPU time. Linux shares it between sessions first, so idle-priority work took half. Lower the nice value in `/proc/PID/autogroup`.
 - That the seeds were busy with the chain of voter changes for each cold client. It was under 1% of the profile.
 - That 76 servers on a few cores would reproduce the failure. On 8 cores no read failed, and on 3 the reads alone exceeded them.
+
+## The first full run
+
+Commit 235ce433, seed 1, `-soak-tmpfs`, 62 minutes, one run, with scheduling priority over light other work. **It fails one rule, in two reads.**
+
+None of 74.4 million generated reads was wrong, and none failed outside the kill of all servers; 82,456 failed in it. The final reads, the files on disk and all resources passed.
+One record kept every exercised rule. The other violates "no read after retire or replace":
+
+| Seconds after the server was resumed | Event |
+|---|---|
+| -570 | It is paused in epoch 6,643 |
+| -22 and -16 | Two plain reads of one path reach its socket. That path was replaced 7 minutes earlier, in epoch 7,164 |
+| 3.4 | It answers both with the old version |
+| 3.5 | It finishes importing epoch 7,191, which took 2.8 s |
+
+The probable cause is that a plain read waits 3 s for a freshness certificate, and is then answered from the server's epoch, although an import of a certified later one is running.
+Such an answer should be marked, but this kind of record does not store the mark, and the rule forbids it either way. It was not reproduced or fixed.
+A server that has verified a later epoch could refuse or redirect reads by path until it has that epoch.
