@@ -51,6 +51,7 @@ One script still showed its bug and nine failed their set-up. A model adapted a 
 
 | Bug or limit | Why it has none |
 |---|---|
+| **A wrong answer:** a server that is resumed after a long pause answers a plain read [with a replaced version](soak-and-cold-clients.md#the-first-full-run) while it catches up | Seen twice in the only full soak, and not reproduced |
 | A server of an old release answers from its old epoch after `admin upgrade --force` | Seen with released programs, which the default tests lack |
 | A lying mirror is outvoted only if another server of the archive file answers within 3 s | Read from the code. Since [freshness certificates](freshness-certificates.md), it applies only to the absence of a hash, which now [needs further signers](authenticated-polls.md) |
 | Archive files cannot hold more than 256 MiB of changes of voters | A documented [limit](../docs/manual/limits.md#files). Not tried |
