@@ -263,12 +263,14 @@ func TestDryRunRefusesPurgedBytes(t *testing.T) {
 	mesh, _, publisher := startWritableMesh(t, certifyChange)
 	mesh.Source.Retire("withdrawn", "directory/file")
 	files := []client.SourceFile{newSourceFile("copy", storedText)}
-	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{DryRun: true}); err != nil {
+	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{DryRun: true, AllowRetired: true}); err != nil {
 		t.Errorf("Publish of retired bytes = %v", err)
 	}
 	mesh.Source.Purge("directory/file", 1)
-	if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{DryRun: true}); !errors.Is(err, client.ErrPurged) {
-		t.Errorf("Publish of purged bytes = %v, expected ErrPurged", err)
+	for _, allowsRetired := range []bool{false, true} {
+		if _, err := publisher.Publish(t.Context(), files, client.PublishOptions{DryRun: true, AllowRetired: allowsRetired}); !errors.Is(err, client.ErrPurged) {
+			t.Errorf("Publish of purged bytes with AllowRetired=%t = %v, expected ErrPurged", allowsRetired, err)
+		}
 	}
 }
 

@@ -36,7 +36,7 @@ func TestPublishThroughAServerThatIsBehindEndsInTheNewestEpoch(t *testing.T) {
 			markOpened()
 			return newSourceFile(path, storedText).Open()
 		}
-		result, err := publisher.Publish(t.Context(), []client.SourceFile{file}, client.PublishOptions{})
+		result, err := publisher.Publish(t.Context(), []client.SourceFile{file}, client.PublishOptions{AllowRetired: true})
 		if err != nil || result.Files[0].Action != client.ActionAdd || result.Epoch.Number != 4 {
 			t.Fatalf("Publish(%q) = %+v, %v; expected an addition in epoch 4", path, result, err)
 		}

@@ -110,7 +110,10 @@ type PublishOptions struct {
 	// IsExcluded, if not nil, reports whether a further path is never extra. The voters cannot evaluate
 	// it, so each change of such a path by another publisher makes the call plan again.
 	IsExcluded func(path string) bool
-	// AllowPurged allows content that the admins have purged.
+	// AllowRetired allows the bytes of a retired version, which are otherwise a [*RetiredError]: at that version's
+	// path, and at any other unless they are empty or a readable version has them too.
+	AllowRetired bool
+	// AllowPurged allows content that the admins have purged. It implies AllowRetired.
 	AllowPurged bool
 	// Restore uploads every unchanged file to the ranked holders that lack it. Without it, only
 	// a file of which fewer than two operators verify a copy, or a sample of one above 4 MiB, is uploaded again.

@@ -62,7 +62,7 @@ type publishFlags struct {
 	isBag, skipSpecial, isIncremental          bool
 	allowPurged, allowPrivateKeys, rehash      bool
 	urlList, tag                               string
-	isAnonymous                                bool
+	isAnonymous, allowRetired                  bool
 	temporarySpace                             config.ByteSize
 	filter                                     source.Filter
 }
@@ -107,7 +107,8 @@ SOURCE may be s3://BUCKET/PREFIX, which is read with your AWS configuration. --u
 	command.Flags().StringArrayVar(&flags.filter.Patterns, "exclude", nil, "leave out, and never delete, what matches the glob `PATTERN`; may be repeated")
 	command.Flags().BoolVar(&flags.filter.IncludesVersionControl, "include-vcs", false, "publish version-control directories such as .git too")
 	command.Flags().BoolVar(&flags.allowPrivateKeys, "allow-private-keys", false, "publish private keys, except those of this archive")
-	command.Flags().BoolVar(&flags.allowPurged, "allow-purged", false, "publish content that the admins have purged")
+	command.Flags().BoolVar(&flags.allowPurged, "allow-purged", false, "publish content that is retired, even if the admins have purged it")
+	command.Flags().BoolVar(&flags.allowRetired, "allow-retired", false, "make the bytes of retired files public again")
 	command.Flags().BoolVar(&flags.restore, "restore", false, "upload every unchanged file to each ranked holder that lacks it")
 	command.Flags().BoolVar(&flags.rehash, "rehash", false, "read every file of SOURCE, even if it looks unchanged")
 	command.Flags().BoolVar(&flags.isIncremental, "incremental", false, "let readers see each batch of new files at once, as for the first import of a whole archive")
@@ -128,7 +129,7 @@ SOURCE may be s3://BUCKET/PREFIX, which is read with your AWS configuration. --u
 
 // newOptions makes the source the whole of its directory if it may replace or delete files there.
 func (f publishFlags) newOptions(tree *source.Tree) client.PublishOptions {
-	options := client.PublishOptions{Replace: f.replace, Delete: f.delete, Restore: f.restore, Incremental: f.isIncremental, AllowPurged: f.allowPurged, DryRun: f.dryRun, MaxListedCount: maxPrintedFileCount}
+	options := client.PublishOptions{Replace: f.replace, Delete: f.delete, Restore: f.restore, Incremental: f.isIncremental, AllowRetired: f.allowRetired, AllowPurged: f.allowPurged, DryRun: f.dryRun, MaxListedCount: maxPrintedFileCount}
 	if tree.IsSingleFile || f.keepExtra || (!f.replace && !f.delete) {
 		return options
 	}

@@ -213,6 +213,15 @@ func newVersionSearch(c *session.Client) *versionSearch {
 // fetchVersions returns the proven entries at the locations that several servers name for query, up to limitPerID
 // for each ID and server. One server could omit a location.
 func (s *versionSearch) fetchVersions(ctx context.Context, query protocol.VersionsQuery, limitPerID int) ([]manifest.Entry, error) {
+	keys, err := s.fetchKeys(ctx, query, limitPerID)
+	if err != nil {
+		return nil, err
+	}
+	return LookupVersions(ctx, s.client, keys)
+}
+
+// fetchKeys returns the locations of fetchVersions, without proof.
+func (s *versionSearch) fetchKeys(ctx context.Context, query protocol.VersionsQuery, limitPerID int) ([]manifest.Key, error) {
 	route := fmt.Sprintf("%s?%s=%d", protocol.VersionsRoute, protocol.LocationLimitParameter, limitPerID)
 	fetchKeys := func(ctx context.Context, target *session.Server) (keys []manifest.Key, _ error) {
 		data, err := s.client.CallTarget(ctx, target, http.MethodPost, route, signing.Encode(query), protocol.MaxVersionsAnswerBytes)
@@ -248,5 +257,5 @@ func (s *versionSearch) fetchVersions(ctx context.Context, query protocol.Versio
 		s.answerCount = max(receivedCount, 2)
 	}
 	s.hadSingleAnswer = receivedCount == 1
-	return LookupVersions(ctx, s.client, keys)
+	return keys, nil
 }

@@ -61,7 +61,15 @@ func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body 
 	if err := describeFiles(ctx, files); err != nil {
 		return nil, err
 	}
-	save := &batchSave{draft: draft{body: body}, prepareSubmission: prepareSubmission, substitution: &upload.Substitution{Delay: computeSubstitutionDelay(p.Timeout)}}
+	save := &batchSave{draft: draft{body: body}, substitution: &upload.Substitution{Delay: computeSubstitutionDelay(p.Timeout)}}
+	waitForContentCheck, stopContentCheck := p.startContentCheck(ctx, files)
+	defer stopContentCheck()
+	save.prepareSubmission = func(ctx context.Context) error {
+		if err := waitForContentCheck(); err != nil {
+			return err
+		}
+		return runCheck(ctx, prepareSubmission)
+	}
 	var deletions []changeset.Operation
 	save.body.Operations, save.items = slices.Grow(save.body.Operations, len(files)), make([]upload.Item, 0, len(files))
 	for _, file := range files {
@@ -254,13 +262,8 @@ func (p *publication) refreshReceiptEpoch(ctx context.Context) uint64 {
 func (p *publication) checkPurged(ctx context.Context, item upload.Item) error {
 	_, err := read.Resolve(ctx, p.client, "blake3:"+item.Object.ID.String(), 0)
 	retired, isRetired := errors.AsType[*model.RetiredError](err)
-	if !isRetired {
+	if !isRetired || p.members.FindPurgeEpoch(item.Object.ID, retired.File.RetiredEpoch, retired.File.PurgedEpoch) == 0 {
 		return nil
 	}
-	purgeEpoch := p.members.FindPurgeEpoch(item.Object.ID, retired.File.RetiredEpoch, retired.File.PurgedEpoch)
-	if purgeEpoch == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: %q has the bytes of %q, which the admins purged in epoch %d with reason=%q; leave it out, or pass --allow-purged",
-		model.ErrPurged, item.Name, retired.File.Path, purgeEpoch, retired.File.Reason)
+	return p.newRetiredContentError(item.Name, retired.File)
 }

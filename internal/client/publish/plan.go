@@ -30,6 +30,8 @@ type plannedFile struct {
 	prior  changeset.Version
 	// currentID is the content of the live version, if there is one.
 	currentID identity.Hash
+	// retiredPrior is the path's last version, if that is retired.
+	retiredPrior *manifest.Entry
 	// isPending is set if the plan has an operation for the path.
 	isPending bool
 	// isBlocked is set for an addition that needs the deletion of a file above or under it.
@@ -136,7 +138,7 @@ func planPart(ctx context.Context, p *publication, part []*plannedFile) error {
 	if err := lookups.Wait(); err != nil {
 		return err
 	}
-	if err := describeFiles(ctx, selectFiles(part, func(file *plannedFile) bool { return file.prior.IsLive() })); err != nil {
+	if err := describeFiles(ctx, selectFiles(part, func(file *plannedFile) bool { return file.prior.IsLive() || file.retiredPrior != nil })); err != nil {
 		return err
 	}
 	for _, file := range part {
@@ -160,6 +162,7 @@ func decideAction(p *publication, file *plannedFile) error {
 		file.Action = model.ActionDelete
 	case !file.prior.IsLive():
 		file.Action = model.ActionAdd
+		return p.checkPriorNotRetired(file)
 	case p.options.Replace:
 		file.Action = model.ActionReplace
 	default:
@@ -198,6 +201,9 @@ func lookupPriors(ctx context.Context, p *publication, files []*plannedFile) err
 		entry := proof.Entries[index].RevertToEpoch(p.planEpoch)
 		if file.prior, file.currentID = changeset.VersionOf(entry), entry.Object.ID; file.prior.IsLive() {
 			continue
+		}
+		if entry.IsRetired() {
+			file.retiredPrior = new(entry)
 		}
 		pathUnder, err := findPathUnder(ctx, p, tree, file.Path)
 		if err != nil {

@@ -77,8 +77,9 @@ func (p *publication) simulateUploads(ctx context.Context, part []*plannedFile) 
 	if err := describeFiles(ctx, changed); err != nil {
 		return err
 	}
-	if p.room.addFiles(changed); p.options.AllowPurged {
-		return nil
+	p.room.addFiles(changed)
+	if !p.mayPublishRetired() || p.options.AllowPurged {
+		return p.checkContentsNotRetired(ctx, changed) // Purged content is retired too.
 	}
 	contents := make([]model.File, len(changed))
 	for index, file := range changed {

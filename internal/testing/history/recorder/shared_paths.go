@@ -89,7 +89,7 @@ func (r *recorder) runSharedOperation(ctx context.Context, random *rand.Rand, ke
 			Path: operation.Path, Size: file.getSize(), ModifiedTime: time.Unix(1, 0),
 			Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil },
 		}
-		result, err := archive.NewPublisher(key).Publish(ctx, []client.SourceFile{source}, client.PublishOptions{Replace: true})
+		result, err := archive.NewPublisher(key).Publish(ctx, []client.SourceFile{source}, client.PublishOptions{Replace: true, AllowRetired: true})
 		operation.Digest, operation.Epoch = history.ComputeDigest(content), result.Epoch.Number
 		return err
 	case history.SharedRetire:
