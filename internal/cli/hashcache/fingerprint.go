@@ -3,19 +3,13 @@ package hashcache
 import (
 	"hash/maphash"
 	"os"
-	"path/filepath"
-	"sync"
 	"time"
 )
 
 // maxWritebackDelay exceeds the time after which a system has written a dirty page, and protects it again.
 const maxWritebackDelay = 10 * time.Minute
 
-var (
-	fingerprintSeed = maphash.MakeSeed()
-	// traitsByDevice maps a device number to its deviceTraits.
-	traitsByDevice sync.Map
-)
+var fingerprintSeed = maphash.MakeSeed()
 
 // Fingerprint digests the metadata that a write or a replacement changes. It is valid only in this process.
 type Fingerprint struct {
@@ -24,7 +18,7 @@ type Fingerprint struct {
 	// IsStable is set if the times are old enough, and no program has the file open for writing or, where that is unknown, may have
 	// had so recently. A write through a memory mapping changes no time if its page is dirty.
 	IsStable bool
-	// IsConclusive is set if every later write changes Digest: the file is stable, and not on a file system in memory.
+	// IsConclusive is set if every later write changes Digest: the file is stable, and its file system is known to show changes.
 	IsConclusive bool
 }
 
@@ -36,30 +30,17 @@ func ReadFingerprint(file *os.File) Fingerprint {
 		return Fingerprint{}
 	}
 	traits := findDeviceTraits(current.device, file.Name())
+	isStable := isFileStable(file, current, now, traits.isLocal)
+	return Fingerprint{Digest: maphash.Comparable(fingerprintSeed, current), IsStable: isStable, IsConclusive: isStable && traits.provesContent(file.Name())}
+}
+
+// isFileStable computes [Fingerprint.IsStable] for file, which had the stamp current after now.
+func isFileStable(file *os.File, current stamp, now time.Time, isLocal bool) bool {
 	hasWriter := now.Sub(time.Unix(0, current.changedUnixNano)) < maxWritebackDelay
-	if traits.isLocal {
+	if isLocal {
 		if isOpen, err := isOpenForWriting(file); err == nil {
 			hasWriter = isOpen
 		}
 	}
-	isStable := !hasWriter && current.isStable(now, traits.isLocal)
-	return Fingerprint{Digest: maphash.Comparable(fingerprintSeed, current), IsStable: isStable, IsConclusive: isStable && !traits.isInMemory}
-}
-
-// deviceTraits describes a file system.
-type deviceTraits struct {
-	isLocal bool
-	// isInMemory is set for one that never writes a page back, and so need not notice a write through any mapping.
-	isInMemory bool
-}
-
-// findDeviceTraits examines each device once. path is a file on it.
-func findDeviceTraits(device uint64, path string) deviceTraits {
-	traits, ok := traitsByDevice.Load(device)
-	if !ok {
-		absolutePath, err := filepath.Abs(path)
-		traits = deviceTraits{isLocal: err == nil && isLocalFileSystem(absolutePath), isInMemory: isMemoryFileSystem(path)}
-		traitsByDevice.Store(device, traits)
-	}
-	return traits.(deviceTraits)
+	return !hasWriter && current.isStable(now, isLocal)
 }

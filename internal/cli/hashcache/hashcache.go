@@ -1,10 +1,11 @@
 // Package hashcache remembers the hashes of local files under their path, size, times and inode, as git's index does.
 //
-// Invariant: an entry is stored only if every later write to its file changes that metadata. A missing, damaged or
+// Invariant: an entry is proof only if every later write to its file changes that metadata. A missing, damaged or
 // full cache only causes misses. See docs/design/local-copies.md.
 package hashcache
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -37,7 +38,7 @@ type Cache struct {
 }
 
 // Open returns the cache in cacheDirectory for the files under the existing directory treePath. It returns nil if cacheDirectory
-// is "", is not writable, or is inside the tree, which the cache must not change.
+// is "", is not writable, has another user's cache, or is inside the tree, which the cache must not change.
 func Open(cacheDirectory, treePath string) *Cache { return open(cacheDirectory, treePath, false) }
 
 // OpenForOneFile is [Open] for a caller that lists no directory, so that the cache may be inside treePath.
@@ -57,6 +58,10 @@ func open(cacheDirectory, treePath string, mayBeInside bool) *Cache {
 	}
 	file, err := os.OpenFile(filepath.Join(cacheDirectory, tableName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !isOwnFile(info) {
+		_ = file.Close() // Nothing was written.
 		return nil
 	}
 	return &Cache{treePath: treePath, table: table{file: file, levelCount: maxLevelCount}, getTime: time.Now}
@@ -81,30 +86,39 @@ func (c *Cache) Close() {
 }
 
 // Lookup returns the facts of the regular file name, if it is unchanged since they were stored. info is its result of Stat.
-// On a file system in memory it never reports isProven, and facts then hold only if the bytes have their BLAKE3 hash.
+// Unless the file system is known to show changes, it never reports isProven, and facts hold only if the bytes have their BLAKE3 hash.
 func (c *Cache) Lookup(name string, info fs.FileInfo) (facts Facts, isProven bool) {
 	if c == nil {
 		return Facts{}, false
 	}
-	current, ok := c.findStamp(name, info)
+	path := filepath.Join(c.treePath, name)
+	current, ok := findStamp(path, info)
 	if ok {
-		facts, ok = c.table.get(c.deriveKey(name, current))
+		facts, ok = c.table.get(deriveKey(path, current))
 	}
-	return facts, ok && !findDeviceTraits(current.device, filepath.Join(c.treePath, name)).isInMemory
+	return facts, ok && findDeviceTraits(current.device, path).provesContent(path)
 }
 
-// Compute returns the result of read, which reads all of file, the open file name. It stores the result unless the file
-// has changed during the call, or so shortly before it that another change could leave the same times.
+// Compute returns the result of read, which reads all of file, the open file name. It stores the result if the file is stable,
+// as [Fingerprint] defines, and has not changed during the call. Otherwise it removes an entry that the read does not confirm.
 func (c *Cache) Compute(name string, file *os.File, read func() (Facts, error)) (Facts, error) {
 	if c == nil {
 		return read()
 	}
 	startTime := c.getTime()
-	before, beforeErr := readStamp(file)
+	before, err := readStamp(file)
+	if err != nil {
+		return read()
+	}
+	path := filepath.Join(c.treePath, name)
+	isStable := isFileStable(file, before, startTime, findDeviceTraits(before.device, path).isLocal)
 	facts, err := read()
 	after, afterErr := readStamp(file)
-	if errors.Join(beforeErr, err, afterErr) == nil && before == after && before.isStable(startTime, findDeviceTraits(before.device, filepath.Join(c.treePath, name)).isLocal) {
-		c.table.put(c.deriveKey(name, before), facts)
+	k := deriveKey(path, before)
+	if errors.Join(err, afterErr) == nil && before == after && isStable {
+		c.table.put(k, facts)
+	} else if stored, isHit := c.table.get(k); isHit && !errors.Is(err, context.Canceled) && (err != nil || stored.BLAKE3 != facts.BLAKE3) {
+		c.table.remove(k)
 	}
 	return facts, err
 }
@@ -116,7 +130,7 @@ func (c *Cache) RecordWritten(name string, file *os.File, modified time.Time, fa
 		return
 	}
 	if current, err := readStamp(file); err == nil && current.modifiedUnixNano == modified.UnixNano() && current.hasDistinctTimes() {
-		c.table.put(c.deriveKey(name, current), facts)
+		c.table.put(deriveKey(filepath.Join(c.treePath, name), current), facts)
 	}
 }
 
@@ -125,20 +139,21 @@ func (c *Cache) Forget(name string, info fs.FileInfo) {
 	if c == nil {
 		return
 	}
-	if current, ok := c.findStamp(name, info); ok {
-		c.table.remove(c.deriveKey(name, current))
+	path := filepath.Join(c.treePath, name)
+	if current, ok := findStamp(path, info); ok {
+		c.table.remove(deriveKey(path, current))
 	}
 }
 
 // findStamp opens a file on a network file system, since only that revalidates the attributes that its client has cached.
-func (c *Cache) findStamp(name string, info fs.FileInfo) (stamp, bool) {
+func findStamp(path string, info fs.FileInfo) (stamp, bool) {
 	if !info.Mode().IsRegular() {
 		return stamp{}, false
 	}
-	if current, ok := convertInfo(info); ok && findDeviceTraits(current.device, filepath.Join(c.treePath, name)).isLocal {
+	if current, ok := convertInfo(info); ok && findDeviceTraits(current.device, path).isLocal {
 		return current, true
 	}
-	file, err := os.Open(filepath.Join(c.treePath, name))
+	file, err := os.Open(path)
 	if err != nil {
 		return stamp{}, false
 	}
@@ -148,10 +163,10 @@ func (c *Cache) findStamp(name string, info fs.FileInfo) (stamp, bool) {
 }
 
 // deriveKey omits the device number, which changes with each mount of a network file system.
-func (c *Cache) deriveKey(name string, current stamp) key {
-	data := append(make([]byte, 0, 512), filepath.Join(c.treePath, name)...)
+func deriveKey(path string, current stamp) key {
+	data := append(make([]byte, 0, 512), path...)
 	pathHash := sha256.Sum256(data)
-	for _, field := range []uint64{current.inode, uint64(current.size), uint64(current.modifiedUnixNano), uint64(current.changedUnixNano)} {
+	for _, field := range []uint64{findDeviceTraits(current.device, path).volumeID, current.inode, uint64(current.size), uint64(current.modifiedUnixNano), uint64(current.changedUnixNano)} {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
 	return key{inode: current.inode, tag: binary.LittleEndian.Uint64(pathHash[:]) | 1, version: sha256.Sum256(data)}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,8 +21,8 @@ var (
 // openFixture returns a cache whose clock is an hour ahead, and the path of its tree's one file, "file".
 func openFixture(t *testing.T) (*Cache, string) {
 	treePath := t.TempDir()
-	if isMemoryFileSystem(treePath) {
-		t.Skip("TMPDIR is in memory, where no entry is proof")
+	if traits, err := readDeviceTraits(treePath); err != nil || !traits.provesContent(treePath) {
+		t.Skip("no entry is proof on the file system of TMPDIR")
 	}
 	cache := Open(t.TempDir(), treePath)
 	t.Cleanup(cache.Close)
@@ -131,6 +132,25 @@ func TestWrittenFileIsStoredOnlyIfAWriteWouldShow(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("other"), 0o600))
 	if recordAndLookUp(statFile(t, path).ModTime()) {
 		t.Error("a file with two equal times was stored")
+	}
+}
+
+func TestReadRemovesAnEntryThatItContradictsAndCannotReplace(t *testing.T) {
+	for name, test := range map[string]struct {
+		facts  Facts
+		err    error
+		isKept bool
+	}{"same bytes": {testFacts, nil, true}, "other bytes": {Facts{BLAKE3: [32]byte{9}}, nil, false}, "read error": {testFacts, syscall.EIO, false}} {
+		cache, path := openFixture(t)
+		computeFacts(t, cache, path, testFacts, func() {})
+		cache.getTime = func() time.Time { return oldTime }
+		file, err := os.Open(path)
+		require.NoError(t, err)
+		_, err = cache.Compute("file", file, func() (Facts, error) { return test.facts, test.err })
+		require.ErrorIs(t, err, test.err)
+		require.NoError(t, file.Close())
+		_, isHit := cache.Lookup("file", statFile(t, path))
+		require.Equal(t, name+": isHit", isHit, test.isKept)
 	}
 }
 

@@ -28,3 +28,9 @@ func readStamp(file *os.File) (stamp, error) {
 	}
 	return stamp{}, errors.ErrUnsupported
 }
+
+// isOwnFile reports whether this user owns the file. Another user could store any hash in it.
+func isOwnFile(info fs.FileInfo) bool {
+	status, ok := info.Sys().(*syscall.Stat_t)
+	return ok && int(status.Uid) == os.Geteuid()
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"unsafe"
 
 	"golang.org/x/sys/windows"
@@ -37,7 +36,20 @@ func readStamp(file *os.File) (stamp, error) {
 	}, errors.Join(err, basicErr, identityErr)
 }
 
-func isLocalFileSystem(path string) bool {
-	root, err := windows.UTF16PtrFromString(filepath.VolumeName(path) + `\`)
-	return err == nil && windows.GetDriveType(root) == windows.DRIVE_FIXED
+// readDeviceTraits trusts no share, since Samba calls itself NTFS and reports the modification time as the change time.
+func readDeviceTraits(path string) (deviceTraits, error) {
+	var root, kind [windows.MAX_PATH + 1]uint16
+	encodedPath, err := windows.UTF16PtrFromString(path)
+	if err == nil {
+		err = windows.GetVolumePathName(encodedPath, &root[0], uint32(len(root)))
+	}
+	var serialNumber uint32
+	if err == nil {
+		err = windows.GetVolumeInformation(&root[0], nil, 0, &serialNumber, nil, nil, &kind[0], uint32(len(kind)))
+	}
+	isLocal, name := windows.GetDriveType(&root[0]) == windows.DRIVE_FIXED, windows.UTF16ToString(kind[:])
+	return deviceTraits{isLocal: isLocal, showsChanges: isLocal && (name == "NTFS" || name == "ReFS"), volumeID: uint64(serialNumber)}, err
 }
+
+// isOwnFile leaves the decision to the access control list of the cache directory.
+func isOwnFile(fs.FileInfo) bool { return true }

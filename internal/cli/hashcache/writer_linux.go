@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"os"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,10 +24,4 @@ func isOpenForWriting(file *os.File) (bool, error) {
 		return true, nil
 	}
 	return false, cmp.Or(err, leaseErr)
-}
-
-// isMemoryFileSystem also reports true if it cannot tell.
-func isMemoryFileSystem(path string) bool {
-	var fileSystem unix.Statfs_t
-	return unix.Statfs(path, &fileSystem) != nil || slices.Contains([]uint32{unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC}, uint32(fileSystem.Type))
 }

@@ -9,4 +9,4 @@ import (
 
 func isOpenForWriting(*os.File) (bool, error) { return false, errors.ErrUnsupported }
 
-func isMemoryFileSystem(string) bool { return false }
+func hasBirthTime(string) bool { return false }

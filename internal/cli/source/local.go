@@ -44,12 +44,9 @@ func (o localOrigin) scanFile(ctx context.Context, file *File) error {
 		return err
 	}
 	defer func() { _ = opened.Close() }()
-	cache := o.cache
-	if file.Fingerprint = hashcache.ReadFingerprint(opened); !file.Fingerprint.IsStable {
-		cache = nil
-	}
-	if facts, isProven := cache.Lookup(file.Name, info); isUsable(facts, *file, o.tree.options) {
-		if !isProven { // This is many times faster than a scan.
+	file.Fingerprint = hashcache.ReadFingerprint(opened)
+	if facts, isProven := o.cache.Lookup(file.Name, info); isUsable(facts, *file, o.tree.options) {
+		if !isProven || !file.Fingerprint.IsStable { // This is many times faster than a scan.
 			id, err := hashcache.HashFile(ctx, opened, file.Size)
 			isProven = err == nil && id == facts.BLAKE3
 		}
@@ -58,7 +55,7 @@ func (o localOrigin) scanFile(ctx context.Context, file *File) error {
 			return nil
 		}
 	}
-	_, err = cache.Compute(file.Name, opened, func() (hashcache.Facts, error) { return scanContents(ctx, file, opened, opened, o.tree.options) })
+	_, err = o.cache.Compute(file.Name, opened, func() (hashcache.Facts, error) { return scanContents(ctx, file, opened, opened, o.tree.options) })
 	return err
 }
 
