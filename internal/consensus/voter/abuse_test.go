@@ -250,7 +250,7 @@ func TestOperatorCannotDeferItsRemoval(t *testing.T) {
 			if variant == 50 {
 				change = removal
 			}
-			entry := newPoolEntry(change, 0, len(signing.Encode(change)), c.getKey(4), 4)
+			entry := newPoolEntry(change, len(signing.Encode(change)), c.getKey(4), 4)
 			entry.classify(c.getMembers())
 			require.NoError(t, p.add(entry, 0))
 		}

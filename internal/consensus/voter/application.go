@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ const maxHeaderTimeOffset = 2 * time.Minute
 // job is work that runs off the event loop. Its other fields are valid once isDone returns true.
 type job struct {
 	done     chan struct{}
+	cancel   context.CancelFunc
 	proposal ledger.Proposal
 	// changeSet is the encoding of proposal.Set.
 	changeSet []byte
@@ -52,13 +54,31 @@ type checkKey struct {
 	changeSet *byte
 }
 
-// reset forgets the jobs of the last epoch, which end by themselves.
-func (a *application) reset() { a.build, a.checks, a.latest = nil, map[checkKey]*job{}, nil }
+// reset cancels the jobs of the last epoch.
+func (a *application) reset() {
+	if a.build != nil {
+		a.build.cancel()
+	}
+	for _, check := range a.checks {
+		check.cancel()
+	}
+	a.build, a.checks, a.latest = nil, map[checkKey]*job{}, nil
+}
 
-func (a *application) startJob(run func(*job) error) *job {
-	started := &job{done: make(chan struct{})}
+// cancelStaleBuild ends the build of an earlier round. Its result would have an old time, and may have changes that were abandoned since.
+func (a *application) cancelStaleBuild() {
+	if a.build != nil && a.builtRound != a.machine.Position().Round {
+		a.build.cancel()
+		a.build = nil
+	}
+}
+
+func (a *application) startJob(run func(*job, ledger.Evaluator) error) *job {
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &job{done: make(chan struct{}), cancel: cancel}
 	a.workers.Go(func() {
-		started.err = run(started)
+		defer cancel()
+		started.err = run(started, a.config.Ledger.NewEvaluator(ctx))
 		close(started.done)
 		wakeup.Signal(a.finishedJobs)
 	})
@@ -70,18 +90,21 @@ func (a *application) selectChanges(targetBytes int) []changeset.Change {
 	a.pool.removeIf(func(entry *poolEntry) bool {
 		return a.refusals.checkChange(a.parent.Members, entry.change) != nil || a.hasStaleQuorumCheck(entry) || a.isAbandoned(entry)
 	})
-	return listOldestChanges(a.listProposableEntries(), targetBytes)
+	entries := a.listProposableEntries()
+	// Successive commits would make every other change wait for all of them.
+	if a.followsStageEnd && slices.ContainsFunc(entries, func(entry *poolEntry) bool { return !entry.endsStage }) {
+		entries = slices.DeleteFunc(slices.Clone(entries), func(entry *poolEntry) bool { return entry.endsStage })
+	}
+	return listOldestChanges(entries, targetBytes)
 }
 
 func (a *application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, error) {
+	a.cancelStaleBuild()
 	finished, round := a.build, a.machine.Position().Round
 	if finished != nil && !finished.isDone() {
 		return certificate.Header{}, nil, epoch.ErrPending
 	}
-	// The result of an earlier round has an old time, and may have changes that were abandoned since.
-	if a.build = nil; a.builtRound != round {
-		finished = nil
-	}
+	a.build = nil
 	if finished != nil && finished.err != nil {
 		a.config.Logger.Error("could not build a proposal", "error", finished.err)
 		return certificate.Header{}, nil, finished.err
@@ -103,8 +126,8 @@ func (a *application) BuildProposal(allowEmpty bool, targetBytes int) (certifica
 		return certificate.Header{}, nil, epoch.ErrNoProposal
 	}
 	a.builtChanges, a.builtRound = changes, round
-	a.build = a.startJob(func(built *job) (err error) {
-		if built.proposal, err = a.config.Ledger.BuildProposal(changes, a.config.Now()); err == nil {
+	a.build = a.startJob(func(built *job, evaluator ledger.Evaluator) (err error) {
+		if built.proposal, err = evaluator.BuildProposal(changes, a.config.Now()); err == nil {
 			built.changeSet = signing.Encode(built.proposal.Set)
 		}
 		return err
@@ -116,12 +139,12 @@ func (a *application) CheckProposal(header certificate.Header, changeSet []byte)
 	key := checkKey{header, &changeSet[0]}
 	check := a.checks[key]
 	if check == nil {
-		a.checks[key] = a.startJob(func(checked *job) (err error) {
+		a.checks[key] = a.startJob(func(checked *job, evaluator ledger.Evaluator) (err error) {
 			checked.changeSet = changeSet
 			if checked.proposal.Set, err = signing.Decode[changeset.Set](changeSet); err != nil {
 				return err
 			}
-			return a.config.Ledger.CheckProposal(header, checked.proposal.Set)
+			return evaluator.CheckProposal(header, checked.proposal.Set)
 		})
 	}
 	if check == nil || !check.isDone() {

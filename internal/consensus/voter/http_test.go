@@ -51,7 +51,7 @@ func TestOlderPublicationIsProposedFirstWheneverItArrives(t *testing.T) {
 	key, changeBytes := signing.GenerateKey(), 1000
 	for _, lastValidEpoch := range []uint64{1007, 1009, 1001} {
 		files := &changeset.FileChange{Publication: signing.Sign(key, signing.Hash{}, changeset.Publication{LastValidEpoch: lastValidEpoch})}
-		require.NoError(t, p.add(newPoolEntry(changeset.Change{Files: files}, lastValidEpoch, changeBytes, key.Public(), 0), 1))
+		require.NoError(t, p.add(newPoolEntry(changeset.Change{Files: files}, changeBytes, key.Public(), 0), 1))
 	}
 	var actual []uint64
 	for _, change := range listOldestChanges(p.entries, 2*changeBytes) {

@@ -121,9 +121,9 @@ func (s *Service) handleSubmit(ctx context.Context, from signing.PublicKey, data
 	return s.serveSubmission(ctx, from, request, len(data))
 }
 
-// canScreen reports whether [changeset.State.Screen] suffices for a change that arrived in byteCount bytes.
+// canScreen reports whether [changeset.State.Screen] suffices for an expensive change that arrived in byteCount bytes.
 func canScreen(change changeset.Change, byteCount int) bool {
-	return isLargePublication(change, byteCount) && byteCount <= maxScreenedSizeFactor*len(change.Files.Publication.Payload)
+	return change.Files != nil && byteCount <= max(epoch.MaxInlineBytes, maxScreenedSizeFactor*len(change.Files.Publication.Payload))
 }
 
 func (s *Service) serveSubmission(ctx context.Context, from signing.PublicKey, request SubmitRequest, byteCount int) ([]byte, error) {
@@ -144,13 +144,13 @@ func (s *Service) serveSubmission(ctx context.Context, from signing.PublicKey, r
 }
 
 // admitRequest checks the change of request, or only screens it, and adds it to the pool.
-func (s *Service) admitRequest(ctx context.Context, from signing.PublicKey, request SubmitRequest, byteCount int, isScreened bool) (epoch.Position, error) {
+func (s *Service) admitRequest(ctx context.Context, from signing.PublicKey, request SubmitRequest, byteCount int, mayScreen bool) (epoch.Position, error) {
 	account := s.config.Ledger.Current().Members.FindAccount(from)
-	lastValidEpoch, err := s.checkSubmittedChange(ctx, account, request.Change, byteCount, isScreened)
+	isScreened, err := s.checkSubmittedChange(ctx, account, request.Change, byteCount, mayScreen)
 	if err != nil {
 		return epoch.Position{}, err
 	}
-	entry := newPoolEntry(request.Change, lastValidEpoch, byteCount, from, account)
+	entry := newPoolEntry(request.Change, byteCount, from, account)
 	state := s.config.Ledger.Current()
 	_, entry.endsVote = s.previewVoters(state, request.Change)
 	entry.checkedEpoch, entry.isScreened = min(request.Epoch, state.Header.Epoch), isScreened
@@ -158,32 +158,26 @@ func (s *Service) admitRequest(ctx context.Context, from signing.PublicKey, requ
 	return s.admitChange(ctx, entry)
 }
 
-// checkSubmittedChange returns the last valid epoch of a publication, and 0 for any other change.
+// checkSubmittedChange checks change, or with mayScreen only screens it if that check is expensive.
 // Every proposer receives every waiting change, and checks in full only the screened ones that it proposes.
-func (s *Service) checkSubmittedChange(ctx context.Context, account int, change changeset.Change, byteCount int, isScreened bool) (lastValidEpoch uint64, err error) {
+func (s *Service) checkSubmittedChange(ctx context.Context, account int, change changeset.Change, byteCount int, mayScreen bool) (isScreened bool, _ error) {
 	if err := s.config.CheckHistory(); err != nil {
-		return 0, err
+		return false, err
 	}
-	if byteCount > epoch.MaxInlineBytes {
-		// Large changes are checked one at a time, which leaves a core to answer probes and votes.
-		// Each account has one waiter for that slot, so its backlog delays only its own changes.
-		accountSlot, _ := s.accountSlots.LoadOrStore(account, make(chan struct{}, 1))
-		for _, slot := range []chan struct{}{accountSlot.(chan struct{}), s.bulkCheckSlot} {
-			select {
-			case slot <- struct{}{}:
-				defer func() { <-slot }()
-			case <-ctx.Done():
-				return 0, ctx.Err()
-			}
-		}
-		if isScreened {
-			return s.config.Ledger.ScreenChange(change)
-		}
+	result := s.checker.checkIfInexpensive(ctx, change, byteCount)
+	if !errors.Is(result.err, changeset.ErrExpensive) {
+		return false, s.applyRefusals(result, change)
 	}
-	if err := s.checkChange(change); err != nil || change.Files == nil {
-		return 0, err
+	if !mayScreen {
+		return false, s.applyRefusals(s.checker.checkInSlot(ctx, account, change, change.Hash()), change)
 	}
-	return change.Files.GetLastValidEpoch(), nil
+	release, err := s.checker.acquireSlot(ctx, account)
+	if err != nil {
+		return false, err
+	}
+	defer release()
+	_, err = s.config.Ledger.ScreenChange(change)
+	return true, err
 }
 
 func (s *Service) handleWake(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {

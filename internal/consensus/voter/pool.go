@@ -58,17 +58,20 @@ type poolEntry struct {
 	// a proposal has at most one with endsVote.
 	checkedEpoch uint64
 	endsVote     bool
+	// endsStage marks a publication that needs an epoch of its own, which may take many seconds.
+	endsStage bool
 	// isScreened marks a publication that has passed only [changeset.State.Screen].
 	isScreened bool
 	// isLocal marks a change that reaches every voter by gossip. It stays until it is applied or rejected.
 	isLocal bool
 }
 
-func newPoolEntry(change changeset.Change, lastValidEpoch uint64, byteCount int, submitter signing.PublicKey, operatorIndex int) *poolEntry {
-	return &poolEntry{
-		lastValidEpoch: lastValidEpoch, change: change, hash: change.Hash(), byteCount: byteCount,
-		submitters: []signing.PublicKey{submitter}, operatorIndex: operatorIndex,
+func newPoolEntry(change changeset.Change, byteCount int, submitter signing.PublicKey, operatorIndex int) *poolEntry {
+	entry := &poolEntry{change: change, hash: change.Hash(), byteCount: byteCount, submitters: []signing.PublicKey{submitter}, operatorIndex: operatorIndex}
+	if change.Files != nil {
+		entry.lastValidEpoch, entry.endsStage = change.Files.GetLastValidEpoch(), change.Files.EndsStage()
 	}
+	return entry
 }
 
 type poolUsage struct{ entryCount, byteCount int }

@@ -80,10 +80,10 @@ func newRefusal(format string, arguments ...any) error {
 	return &changeset.Rejection{Code: changeset.CodeInvalid, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// checkChange is Ledger.CheckChange, and also applies the refusal policy.
-func (s *Service) checkChange(change changeset.Change) error {
-	if err := s.config.Ledger.CheckChange(change); err != nil {
-		return err
+// applyRefusals returns the error of result, a verdict on change, or else that of the refusal policy.
+func (s *Service) applyRefusals(result verdict, change changeset.Change) error {
+	if result.err != nil {
+		return result.err
 	}
 	return s.refusals.checkChange(s.config.Ledger.Current().Members, change)
 }

@@ -85,9 +85,9 @@ func (s *Service) handleReplicate(ctx context.Context, from signing.PublicKey, d
 		return nil, err
 	}
 	account := state.Members.FindAccount(from)
-	lastValidEpoch, err := s.checkSubmittedChange(ctx, account, request.Change, len(data), canScreen(request.Change, len(data)))
+	_, err = s.checkSubmittedChange(ctx, account, request.Change, len(data), canScreen(request.Change, len(data)))
 	if err == nil {
-		s.cacheChange(newPoolEntry(request.Change, lastValidEpoch, len(data), from, account))
+		s.cacheChange(newPoolEntry(request.Change, len(data), from, account))
 	}
 	return nil, err
 }

@@ -184,12 +184,10 @@ type Service struct {
 	stopped       chan struct{}
 	requestSlots  requestLimiter
 	fencedChanges fencedCache
-	bulkCheckSlot chan struct{}
-	// accountSlots holds, by account, the channel that admits one waiter for bulkCheckSlot.
-	accountSlots sync.Map
-	refusals     *refusalPolicy
-	cache        changeCache
-	replicator   *replicator
+	checker       *changeChecker
+	refusals      *refusalPolicy
+	cache         changeCache
+	replicator    *replicator
 	// droppedEvidence has the key of each server whose evidence did not fit the pool.
 	droppedEvidence sync.Map
 	workers         sync.WaitGroup
@@ -210,11 +208,13 @@ type Service struct {
 	// restartEpoch is the last argument of [Observer.OnRestart].
 	restartEpoch uint64
 	// parent is the certified epoch that the machine builds on.
-	parent       *ledger.State
-	pool         pool
-	watchdog     watchdog
-	probed       epoch.Position
-	wakeLimiters map[signing.PublicKey]*rate.Limiter
+	parent *ledger.State
+	// followsStageEnd is set if parent has fewer staged operations than the epoch before it.
+	followsStageEnd bool
+	pool            pool
+	watchdog        watchdog
+	probed          epoch.Position
+	wakeLimiters    map[signing.PublicKey]*rate.Limiter
 	// expansionLimiters holds, by voter, the limiter of expansionBytesPerSecond.
 	expansionLimiters map[signing.PublicKey]*rate.Limiter
 }
@@ -228,7 +228,7 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		config: config, key: config.Key.Public(), startedAt: time.Now(),
 		events: make(chan func()), enqueued: make(chan *poolEntry, maxLocalEntryCount), stopped: make(chan struct{}),
-		requestSlots: newRequestLimiter(), fencedChanges: newFencedCache(), bulkCheckSlot: make(chan struct{}, 1), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
+		requestSlots: newRequestLimiter(), fencedChanges: newFencedCache(), checker: newChangeChecker(config.Ledger), wakeLimiters: map[signing.PublicKey]*rate.Limiter{},
 	}
 	s.application, s.finishedJobs = &application{Service: s}, make(chan struct{}, 1)
 	s.diskFailures.reports = map[signing.PublicKey]diskReport{}
@@ -256,6 +256,7 @@ func New(config Config) (*Service, error) {
 // Run votes until ctx ends. It is called once.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.workers.Wait()
+	defer s.application.reset()
 	defer s.detector.stop()
 	defer close(s.stopped)
 	s.workers.Go(func() { resendAnchorCertificate(ctx, s.config) })
@@ -279,6 +280,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for {
 		ledgerChanged := s.config.Ledger.Changed()
 		s.followLedger()
+		s.application.cancelStaleBuild()
 		s.probeProposers()
 		s.watchPool()
 		s.publishStatus()
@@ -344,6 +346,7 @@ func (s *Service) followLedger() {
 		}
 		s.refusals.recordMembership(current.Members)
 		s.removeCertifiedChanges(current.Header.Epoch)
+		s.followsStageEnd = s.parent != nil && current.Header.StagedCount < s.parent.Header.StagedCount
 		s.parent, s.watchdog = current, watchdog{deadline: epoch.Never, followsWake: s.watchdog.wakeCount > 0}
 		s.application.reset()
 		s.pool.removeExpired(current.Header.Epoch)

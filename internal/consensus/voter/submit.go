@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// largeRecheckInterval is the number of epochs between checks of a large change that waits.
-	// Each costs thousands of index reads, and it rarely becomes invalid meanwhile.
+	// largeRecheckInterval is the number of epochs between expensive checks of a change that waits.
+	// Each costs thousands of reads, and the change rarely becomes invalid meanwhile.
 	largeRecheckInterval = 16
 	// largeRecheckDelay is the time without a new epoch after which a skipped check is made.
 	largeRecheckDelay = time.Second
@@ -54,7 +55,7 @@ func (s *Service) submit(ctx context.Context, change changeset.Change, mayDelega
 	ctx, cancel := context.WithCancel(ctx)
 	state := s.config.Ledger.Current()
 	submission := &submission{
-		service: s, change: change, hash: change.Hash(), checkedEpoch: state.Header.Epoch,
+		service: s, change: change, hash: change.Hash(), byteCount: len(signing.Encode(change)), checkedEpoch: state.Header.Epoch,
 		sentEpochs: map[signing.PublicKey]uint64{}, replies: make(chan submitReply),
 	}
 	defer submission.calls.Wait()
@@ -83,9 +84,10 @@ func (s *Service) submit(ctx context.Context, change changeset.Change, mayDelega
 
 // submission is the state of one call of Submit.
 type submission struct {
-	service *Service
-	change  changeset.Change
-	hash    signing.Hash
+	service   *Service
+	change    changeset.Change
+	hash      signing.Hash
+	byteCount int
 	// checkedEpoch is the newest epoch that is known not to hold the change.
 	checkedEpoch uint64
 	// requestEpoch is that of request. A membership change has passed checkRemainingQuorum in it.
@@ -114,29 +116,33 @@ type submitReply struct {
 
 // findOutcome returns the epoch that has the change, or its rejection, or neither while it is pending.
 func (u *submission) findOutcome(ctx context.Context) (uint64, error) {
-	source := u.service.config.Ledger
+	checker := u.service.checker
 	for isRefreshed := false; ; {
 		if appliedEpoch := u.searchNewEpochs(); appliedEpoch != 0 {
 			return appliedEpoch, nil
 		}
 		u.checkCount++
-		u.isCheckSkipped = len(u.request) > epoch.MaxInlineBytes && u.checkCount%largeRecheckInterval != 0 && !isRefreshed && !u.isCheckDue
+		result := checker.checkIfInexpensive(ctx, u.change, u.byteCount)
+		isExpensive := errors.Is(result.err, changeset.ErrExpensive)
+		u.isCheckSkipped = isExpensive && u.request != nil && u.checkCount%largeRecheckInterval != 0 && !isRefreshed && !u.isCheckDue
 		if u.isCheckSkipped {
 			return 0, nil
+		} else if isExpensive {
+			result = checker.checkInSlot(ctx, localAccount, u.change, u.hash)
 		}
-		err := u.service.checkChange(u.change)
+		err := u.service.applyRefusals(result, u.change)
 		rejection, isRejection := errors.AsType[*changeset.Rejection](err)
-		switch {
-		case !isRejection:
+		if !isRejection {
 			return 0, err
+		}
+		// The verdict may be about an epoch that holds the change. A new check instead could lag behind the epochs for ever.
+		switch appliedEpoch := u.searchNewEpochs(); {
+		case appliedEpoch != 0:
+			return appliedEpoch, nil
 		case rejection.Code == changeset.CodeDeferred:
 			return 0, nil
-		case source.Current().Header.Epoch != u.checkedEpoch:
-			// The verdict may be about an epoch that holds the change.
-		case rejection.Code == changeset.CodeApplied && rejection.Epoch != 0:
-			return rejection.Epoch, nil
 		case rejection.Code == changeset.CodeApplied:
-			return u.checkedEpoch, nil
+			return cmp.Or(rejection.Epoch, result.epoch), nil
 		case isRefreshed:
 			return 0, rejection
 		default:
@@ -176,7 +182,7 @@ func (u *submission) checkQuorum(ctx context.Context) error {
 	u.requestEpoch, u.request = state.Header.Epoch, signing.Encode(SubmitRequest{Epoch: state.Header.Epoch, Change: u.change})
 	if s := u.service; u.cached == nil && isLargePublication(u.change, len(u.request)) {
 		isNew := s.cache.findChange(u.hash) == nil
-		u.cached = s.cacheChange(newPoolEntry(u.change, u.change.Files.GetLastValidEpoch(), len(u.request), s.key, state.Members.FindAccount(s.key)))
+		u.cached = s.cacheChange(newPoolEntry(u.change, len(u.request), s.key, state.Members.FindAccount(s.key)))
 		if isNew && !s.replicator.isEnabled() && canBroadcast(state, s.key, len(u.request)) {
 			u.broadcast = broadcastChange(ctx, s.config.Network, state, s.key, u.request, &u.calls)
 		}

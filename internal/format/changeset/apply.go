@@ -42,7 +42,7 @@ type State struct {
 	Objects   ObjectIndex
 	// Pages is needed only if the table has a stage.
 	Pages PageStore
-	// budget is set in the copy that a selection holds.
+	// budget is set in the copy that checks a file change.
 	budget *workBudget
 }
 
@@ -68,14 +68,24 @@ func (s State) rejectAsApplied(message string) *Rejection {
 }
 
 // Check returns nil if change could be the only member of the next epoch's set.
-func (s State) Check(change Change) error {
+func (s State) Check(change Change) error { return s.newSelection().checkChange(change) }
+
+// CheckIfInexpensive is [State.Check], except that it returns [ErrExpensive] after tens of milliseconds of work on the manifest
+// and the table. A small change can take much more: the commit of a stage, or a precondition beside many changed paths.
+func (s State) CheckIfInexpensive(change Change) error {
+	selected := s.newSelection()
+	selected.budget.maxTotalCount = maxInexpensiveStepCount
+	return selected.checkChange(change)
+}
+
+func (s *selection) checkChange(change Change) error {
 	if err := newCandidate(change).checkShape(); err != nil {
 		return err
 	}
 	if change.Files == nil {
-		return s.newSelection().addMembership(change)
+		return s.addMembership(change)
 	}
-	_, err := s.newSelection().addFiles(change.Files)
+	_, err := s.addFiles(change.Files)
 	return err
 }
 
@@ -192,6 +202,7 @@ func (w *writeSet) addPublication(state State, change *FileChange, publication P
 // selection accumulates the changes of a set under construction.
 type selection struct {
 	state     State
+	budget    *workBudget
 	footprint *footprint
 	accepted  []candidate
 	written   writeSet
@@ -207,15 +218,17 @@ type selection struct {
 }
 
 func (s State) newSelection() *selection {
-	s.budget = &workBudget{sharedCount: maxSetStepCount}
-	return &selection{state: s, footprint: newFootprint(0), hasPublication: map[signing.Hash]bool{}, hasRow: map[string]bool{}}
+	return &selection{state: s, budget: &workBudget{sharedCount: maxSetStepCount}, footprint: newFootprint(0), hasPublication: map[signing.Hash]bool{}, hasRow: map[string]bool{}}
 }
 
 func (s *selection) addFiles(change *FileChange) (Publication, error) {
-	budget := s.state.budget
+	budget := s.budget
 	hasWholeBudget := budget.sharedCount == maxSetStepCount
 	budget.freeCount, budget.isExceeded = freeStepCount, false
-	publication, err := s.state.checkFiles(change)
+	publication, err := s.state.withBudget(budget).checkFiles(change, len(s.accepted) == 0)
+	if err := budget.recordSteps(0); err != nil { // The limit may have caused any verdict.
+		return Publication{}, err
+	}
 	if budget.isExceeded && !hasWholeBudget {
 		return Publication{}, newRejection(CodeDeferred, "", "the set is full: stepCount=%d remain for preconditions and fences", budget.sharedCount)
 	}
@@ -229,9 +242,6 @@ func (s *selection) addFiles(change *FileChange) (Publication, error) {
 	rows := s.state.listPermanentRows(change.Publication.Signer, publication)
 	if slices.ContainsFunc(rows, func(row manifest.Row) bool { return s.hasRow[row.Key] }) {
 		return Publication{}, newRejection(CodeDeferred, "", "another publication of the set has its tag or one of its merged headers")
-	}
-	if publication.Stage.endsStage() && len(s.accepted) > 0 {
-		return Publication{}, newRejection(CodeDeferred, "", "the end of a stage must be the only change of its set")
 	}
 	budget.freeCount = 0 // The order of the set decides which of two publications pays for their comparison.
 	if err := s.preconditions.checkPublication(publication, budget); err != nil {
@@ -283,7 +293,13 @@ func (s State) build(candidates []candidate, unixMilli int64, pendingEditor *mem
 			continue
 		}
 		seen[member.hash] = true
+		if budget := selected.budget; pendingEditor != nil && budget.totalCount > maxBuildStepCount {
+			budget.maxTotalCount = budget.totalCount + maxInexpensiveStepCount
+		}
 		err := selected.add(member)
+		if errors.Is(err, ErrExpensive) {
+			err = newRejection(CodeDeferred, "", "the set is full: its checks have taken more than stepCount=%d", maxBuildStepCount)
+		}
 		if rejection, ok := errors.AsType[*Rejection](err); ok {
 			rejections[member.hash] = rejection
 		} else if err != nil {

@@ -11,14 +11,18 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// checkFiles judges change against the parent epoch alone, and returns its publication.
-func (s State) checkFiles(change *FileChange) (Publication, error) {
+// checkFiles judges change against the parent epoch alone, and returns its publication. Unless it is the
+// first of its set, it defers the end of a stage before it does the work of that check.
+func (s State) checkFiles(change *FileChange, isFirst bool) (Publication, error) {
 	if err := s.checkPublisher(change); err != nil {
 		return Publication{}, err
 	}
 	publication, err := change.decodePublication()
 	if err != nil {
 		return Publication{}, err
+	}
+	if publication.Stage.endsStage() && !isFirst {
+		return Publication{}, newRejection(CodeDeferred, "", "the end of a stage must be the only change of its set")
 	}
 	operations := publication.Operations
 	if err := s.checkFormat(operations); err != nil {

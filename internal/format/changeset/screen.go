@@ -13,6 +13,16 @@ func (c *FileChange) GetLastValidEpoch() uint64 {
 	return lastValidEpoch
 }
 
+// stageFieldKey is the CBOR key of [Publication.Stage].
+const stageFieldKey = 10
+
+// EndsStage reports whether the publication commits or discards a stage. It checks no signature.
+func (c *FileChange) EndsStage() bool {
+	fields, _ := signing.Decode[map[int]cbor.RawMessage](c.Publication.Payload)
+	stage, err := signing.Decode[StageChange](fields[stageFieldKey])
+	return err == nil && stage.endsStage()
+}
+
 // Screen is [State.Check], except that it accepts a file change of format 4 as soon as a publisher's
 // signature is valid, and the publication is neither expired nor certified. So it is cheap, and refuses
 // forged and replayed changes, but what it accepts may be invalid. It also returns [FileChange.GetLastValidEpoch] of a file change.

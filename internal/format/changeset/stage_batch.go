@@ -96,8 +96,7 @@ func (e *stageEditor) removeOperation(stage *Stage, key string) (err error) {
 
 // addJunctions records the paths that the commit must check because of operations.
 func (e *stageEditor) addJunctions(id StageID, operations []Operation) error {
-	view := stageView{e.parent, id.FormatOperationPrefix()}
-	junctions, err := view.listJunctions(operations)
+	junctions, err := newStageView(e.parent, id).listJunctions(operations)
 	for _, path := range junctions {
 		e.values[id.formatJunctionPrefix()+path] = []byte{}
 	}

@@ -7,33 +7,45 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
-// stageView reads one stage in the parent epoch.
+// stageView reads one stage in the parent epoch. It is not safe for concurrent use.
 type stageView struct {
 	parent State
 	// prefix is that of the rows of its operations.
 	prefix string
+	rows   *manifest.RowCursor
+	live   *manifest.EntryCursor
+}
+
+func newStageView(parent State, id StageID) stageView {
+	return stageView{parent, id.FormatOperationPrefix(), manifest.NewRowCursor(parent.Table), manifest.NewLiveCursor(parent.Tree)}
 }
 
 // findOperation returns the first operation that selector selects, whose path is not before start, and that isSelected accepts.
 // Its Kind is 0 if there is none. A selector is a path followed by NUL, a directory followed by a slash, or "" for all.
-func (v stageView) findOperation(selector, start string, isSelected func(Operation) bool) (found Operation, _ error) {
-	var parseErr error
-	err := v.parent.Table.Scan(v.prefix+selector, v.prefix+start, func(row manifest.Row) bool {
-		var operation Operation
-		if operation, parseErr = ParseStagedOperation(row); parseErr == nil && isSelected(operation) {
-			found = operation
+func (v stageView) findOperation(selector, start string, isSelected func(Operation) bool) (Operation, error) {
+	for after := v.prefix + max(selector, start); ; {
+		row, err := v.rows.FindRow(after)
+		if err = cmp.Or(err, v.parent.budget.recordSteps(lookupStepCount)); err != nil {
+			return Operation{}, err
 		}
-		return parseErr == nil && found.Kind == 0
-	})
-	return found, cmp.Or(err, parseErr)
+		if suffix, isStaged := strings.CutPrefix(row.Key, v.prefix); !isStaged || !strings.HasPrefix(suffix, selector) {
+			return Operation{}, nil
+		}
+		if operation, err := ParseStagedOperation(row); err != nil || isSelected(operation) {
+			return operation, err
+		}
+		after = row.Key
+	}
 }
 
 func isAnyOperation(Operation) bool { return true }
 
 func isAddition(operation Operation) bool { return operation.Kind == Add }
 
-// checkCommit judges the staged operations as those of change. Servers check a pending change many times, so it reads
-// only what can have become invalid since each was staged. Receipts and descriptions cannot: holders and the object
+func isDeletion(operation Operation) bool { return operation.Kind == Delete }
+
+// checkCommit judges the staged operations as those of change. It reads only what can have become invalid since each was
+// staged, so its cost is at most linear in the stage, whatever others have saved. Receipts and descriptions cannot: holders and the object
 // index treat a staged object as live, and a purge removes its operations.
 func checkCommit(parent State, change *FileChange, commit *StageChange) error {
 	id := StageID{change.Publication.Signer, commit.Name}
@@ -44,8 +56,15 @@ func checkCommit(parent State, change *FileChange, commit *StageChange) error {
 	if stage.Contents != commit.Contents {
 		return newRejection(CodeStage, "", "stage %.200q has %+v, expected %+v", id.Name, stage.Contents, commit.Contents)
 	}
-	view := stageView{parent, id.FormatOperationPrefix()}
-	if err := cmp.Or(view.checkPrefixes(id), view.checkChangedPaths(stage), view.checkFences(*change.BaseEpoch)); err != nil {
+	view := newStageView(parent, id)
+	if err := view.checkPrefixes(id); err != nil {
+		return err
+	}
+	// A publisher answers a fence at once with a later base epoch, so that attempt does not pay for the paths.
+	if err := view.checkFences(*change.BaseEpoch); err != nil {
+		return err
+	}
+	if err := view.checkChangedPaths(stage); err != nil {
 		return err
 	}
 	return scanRows(parent.Table, id.formatJunctionPrefix(), "", func(row manifest.Row) error {
@@ -84,30 +103,55 @@ func (v stageView) checkFences(baseEpoch uint64) error {
 }
 
 // checkChangedPaths checks the operations at, above and under each path that has changed since the stage began.
-func (v stageView) checkChangedPaths(stage Stage) (failure error) {
-	checkedDirectories := map[string]bool{}
-	checkAncestors := func(path string) (err error) {
-		for directory := range listAncestors(path) {
-			if err != nil || checkedDirectories[directory] {
-				break
-			}
-			checkedDirectories[directory], err = true, v.checkJunction(directory)
+// It joins the two ordered sequences of paths, and skips in each what precedes the other's next path.
+func (v stageView) checkChangedPaths(stage Stage) error {
+	changes := manifest.NewChangedCursor(v.parent.Tree, stage.BaseEpoch)
+	for start := ""; ; {
+		staged, stageErr := v.findOperation("", start, isAnyOperation)
+		changedPath, err := changes.FindPath(start)
+		if err = cmp.Or(stageErr, err); err != nil || staged.Kind == 0 || changedPath == "" {
+			return err
 		}
+		first, second := min(staged.Path, changedPath), max(staged.Path, changedPath)
+		if first == second {
+			err, start = v.checkPriors(first), first+"\x01" // A row's key has a NUL after the path.
+		} else {
+			start = findNextJunction(first, second)
+		}
+		if err == nil && mayPrecedeChildren(first, second) {
+			err = v.checkJunction(first)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// mayPrecedeChildren reports whether later, which is not before path, can be followed by a path under path.
+// The paths under "a" do not follow it directly: "a.txt" is between "a" and "a/b".
+func mayPrecedeChildren(path, later string) bool {
+	return strings.HasPrefix(later, path) && (len(later) == len(path) || later[len(path)] <= '/')
+}
+
+// findNextJunction returns the first string above first, which is before second, that mayPrecedeChildren accepts with second.
+func findNextJunction(first, second string) string {
+	length := 0
+	for length < len(first) && first[length] == second[length] {
+		length++
+	}
+	for length++; length < len(second) && second[length] > '/'; {
+		length++
+	}
+	return second[:length]
+}
+
+// checkPriors compares the priors of the operations with path with the manifest.
+func (v stageView) checkPriors(path string) error {
+	var operations []Operation
+	if _, err := v.findOperation(path+"\x00", "", func(operation Operation) bool { operations = append(operations, operation); return false }); err != nil {
 		return err
 	}
-	prefix := manifest.FormatPrefix(stage.Directory)
-	if err := checkAncestors(prefix); err != nil {
-		return err
-	}
-	err := v.parent.Tree.ScanChanged(prefix, manifest.Key{}, stage.BaseEpoch, func(entry manifest.Entry) bool {
-		var operations []Operation
-		_, failure = v.findOperation(entry.Path+"\x00", "", func(operation Operation) bool { operations = append(operations, operation); return false })
-		if failure = cmp.Or(failure, v.parent.checkPriors(operations)); failure == nil && entry.IsLive() {
-			failure = cmp.Or(v.checkJunction(entry.Path), checkAncestors(entry.Path))
-		}
-		return failure == nil
-	})
-	return cmp.Or(err, failure)
+	return v.parent.checkPriors(operations)
 }
 
 // checkJunction rejects the stage if path would be both a file and a directory after its commit.
@@ -121,26 +165,30 @@ func (v stageView) checkJunction(path string) error {
 	return newRejection(CodePathConflict, path, "it would be both a file and a directory")
 }
 
-// scanLive visits the live entries that selector selects, until visit returns false.
-func (v stageView) scanLive(selector string, visit func(manifest.Entry) bool) error {
-	path, isFile := strings.CutSuffix(selector, "\x00")
-	return v.parent.Tree.ScanLive(path, manifest.Key{}, manifest.NewestEpoch, func(entry manifest.Entry) bool {
-		return (!isFile || entry.Path == path) && visit(entry)
-	})
+// findLivePath returns the first live path that selector selects and that is not before start, or "".
+func (v stageView) findLivePath(selector, start string) (string, error) {
+	path, err := v.live.FindPath(max(strings.TrimSuffix(selector, "\x00"), start))
+	if !strings.HasPrefix(path+"\x00", selector) {
+		return "", err
+	}
+	return path, err
 }
 
 // hasFileAfterCommit reports whether the stage adds or leaves a file that selector selects.
-func (v stageView) hasFileAfterCommit(selector string) (isFound bool, failure error) {
+func (v stageView) hasFileAfterCommit(selector string) (bool, error) {
 	if added, err := v.findOperation(selector, "", isAddition); added.Kind != 0 || err != nil {
 		return err == nil, err
 	}
-	err := v.scanLive(selector, func(entry manifest.Entry) bool {
-		var deletion Operation
-		deletion, failure = v.findOperation(entry.Path+"\x00", "", func(operation Operation) bool { return operation.Kind == Delete })
-		isFound = failure == nil && deletion.Kind == 0
-		return deletion.Kind != 0
-	})
-	return isFound, cmp.Or(err, failure)
+	for start := ""; ; {
+		path, err := v.findLivePath(selector, start)
+		if path == "" {
+			return false, err
+		}
+		start = path + "\x00"
+		if deletion, err := v.findOperation(start, "", isDeletion); deletion.Kind == 0 {
+			return err == nil, err
+		}
+	}
 }
 
 // listJunctions returns each path that the additions among operations could make both a file and a directory,
@@ -148,9 +196,9 @@ func (v stageView) hasFileAfterCommit(selector string) (isFound bool, failure er
 func (v stageView) listJunctions(operations []Operation) (junctions []string, err error) {
 	isUsed := func(selector string) bool {
 		staged, findErr := v.findOperation(selector, "", isAnyOperation)
-		isFound := staged.Kind != 0
-		err = cmp.Or(err, findErr, v.scanLive(selector, func(manifest.Entry) bool { isFound = true; return false }))
-		return isFound
+		livePath, liveErr := v.findLivePath(selector, "")
+		err = cmp.Or(err, findErr, liveErr)
+		return staged.Kind != 0 || livePath != ""
 	}
 	// hasFiles is by the selector of a directory. Most additions are in one without files, and need no scan of their own.
 	hasFiles, checkedDirectories := map[string]bool{}, map[string]bool{}
