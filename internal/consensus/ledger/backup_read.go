@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -8,8 +9,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"sort"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -17,13 +19,15 @@ import (
 // fileRange is a range of bytes in a backup file.
 type fileRange struct{ offset, length int64 }
 
-// backupReader holds the unverified contents of a backup file, up to its first incomplete or invalid record.
+// backupReader holds the unverified contents of a backup file.
 type backupReader struct {
 	file *os.File
-	// last is the last epoch, with the chain from the genesis and its membership.
-	last        backupEpoch
+	// epochs is not empty. Each has the chain from the genesis, and its membership.
+	epochs      []backupEpoch
 	pageRecords []fileRange
 	ancestors   []signing.Hash
+	// scanErr is set if a damaged or unreadable record may hide later epochs. An incomplete last record does not.
+	scanErr error
 }
 
 func openBackup(path string) (*backupReader, error) {
@@ -32,11 +36,13 @@ func openBackup(path string) (*backupReader, error) {
 		return nil, err
 	}
 	reader := &backupReader{file: file}
-	if err := reader.scanRecords(); err != nil {
-		return nil, errors.Join(err, file.Close())
+	if reader.scanErr = reader.scanRecords(); len(reader.epochs) == 0 {
+		return nil, errors.Join(cmp.Or(reader.scanErr, errors.New("the file has no complete epoch")), file.Close())
 	}
 	return reader, nil
 }
+
+func (r *backupReader) getLast() backupEpoch { return r.epochs[len(r.epochs)-1] }
 
 func (r *backupReader) readRange(source fileRange) ([]byte, error) {
 	data := make([]byte, source.length)
@@ -44,7 +50,8 @@ func (r *backupReader) readRange(source fileRange) ([]byte, error) {
 	return data, err
 }
 
-func (r *backupReader) scanRecords() error {
+// scanRecords goes on past a record whose payload is damaged, since later epochs may not need it. It returns the first error.
+func (r *backupReader) scanRecords() (firstErr error) {
 	size, err := r.file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return err
@@ -55,51 +62,61 @@ func (r *backupReader) scanRecords() error {
 	for offset := int64(len(backupMagic)); offset+recordHeaderBytes <= size; {
 		header, err := r.readRange(fileRange{offset, recordHeaderBytes})
 		if err != nil {
-			return err
+			return cmp.Or(firstErr, err)
 		}
 		payload := fileRange{offset + recordHeaderBytes, int64(binary.BigEndian.Uint32(header[1:]))}
 		if offset = payload.offset + payload.length; offset > size {
 			break
 		}
-		if header[0] == pagesRecord {
+		switch header[0] {
+		case pagesRecord:
 			r.pageRecords = append(r.pageRecords, payload)
-			continue
-		}
-		data, err := r.readRange(payload)
-		if err != nil {
-			return err
-		}
-		if header[0] == ancestorsRecord {
-			hashes, err := signing.Decode[[]signing.Hash](data)
-			if err != nil {
-				break
-			}
-			r.ancestors = append(r.ancestors, hashes...)
-			continue
-		}
-		record, err := signing.Decode[backupEpoch](data)
-		if err != nil {
-			break
-		}
-		r.last.Chain.Transitions, r.last.Chain.Latest = append(r.last.Chain.Transitions, record.Chain.Transitions...), record.Chain.Latest
-		if record.Members != nil {
-			r.last.Members = record.Members
+		case ancestorsRecord:
+			hashes, err := decodeRecord[[]signing.Hash](r, payload)
+			r.ancestors, firstErr = append(r.ancestors, hashes...), cmp.Or(firstErr, err)
+		case epochRecord:
+			firstErr = cmp.Or(firstErr, r.addEpoch(payload))
+		default:
+			return cmp.Or(firstErr, fmt.Errorf("the record before offset=%d has kind=%q", offset, header[0]))
 		}
 	}
-	if r.last.Members == nil {
-		return errors.New("the file has no complete epoch")
+	return firstErr
+}
+
+func decodeRecord[T any](r *backupReader, payload fileRange) (zero T, _ error) {
+	data, err := r.readRange(payload)
+	if err != nil {
+		return zero, err
 	}
+	return signing.Decode[T](data)
+}
+
+func (r *backupReader) addEpoch(payload fileRange) error {
+	record, err := decodeRecord[backupEpoch](r, payload)
+	if err != nil {
+		return err
+	}
+	if len(r.epochs) > 0 {
+		previous := r.getLast()
+		record.Chain.Transitions = append(previous.Chain.Transitions, record.Chain.Transitions...)
+		record.Members = cmp.Or(record.Members, previous.Members)
+	}
+	if record.Members == nil {
+		return fmt.Errorf("the first epoch, at offset=%d, has no membership", payload.offset)
+	}
+	r.epochs = append(r.epochs, record)
 	return nil
 }
 
-// indexPages returns the range of each valid page.
-func (r *backupReader) indexPages(ctx context.Context) (map[signing.Hash]fileRange, error) {
+// indexPages returns the range of each valid page, also with the error of an unreadable record.
+func (r *backupReader) indexPages(ctx context.Context) (_ map[signing.Hash]fileRange, firstErr error) {
 	ranges := map[signing.Hash]fileRange{}
 	for _, record := range r.pageRecords {
-		data, err := r.readRange(record)
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return nil, err
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
+		data, err := r.readRange(record)
+		firstErr = cmp.Or(firstErr, err)
 		for start := int64(lengthBytes); start <= record.length; {
 			length := min(int64(binary.BigEndian.Uint32(data[start-lengthBytes:])), record.length-start)
 			if page, err := manifest.ParsePage(data[start:][:length]); err == nil {
@@ -108,25 +125,11 @@ func (r *backupReader) indexPages(ctx context.Context) (map[signing.Hash]fileRan
 			start += length + lengthBytes
 		}
 	}
-	return ranges, nil
+	return ranges, firstErr
 }
 
-// hasLaterBackup reports whether the backup file at path has a verified certificate of an epoch after epoch.
-func (l *Ledger) hasLaterBackup(path string, epoch uint64) bool {
-	reader, err := openBackup(path)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = reader.file.Close() }()
-	if reader.last.Chain.Latest.Header.Epoch <= epoch {
-		return false
-	}
-	_, err = l.verifyCertificates(certificate.GenesisCheckpoint(l.genesis), reader.last.Chain)
-	return err == nil
-}
-
-// ImportBackup is [Ledger.Import] from the file that [Ledger.MaintainBackup] has written at path. It
-// does nothing if that file is absent or has no later epoch.
+// ImportBackup is [Ledger.Import] from the file that [Ledger.MaintainBackup] has written at path. It does nothing if that
+// file is absent or has no later epoch. From a damaged file it imports the latest epoch that it can, and returns an error.
 func (l *Ledger) ImportBackup(ctx context.Context, path string) error {
 	reader, err := openBackup(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -135,17 +138,27 @@ func (l *Ledger) ImportBackup(ctx context.Context, path string) error {
 		return err
 	}
 	defer func() { _ = reader.file.Close() }()
-	if reader.last.Chain.Latest.Header.Epoch <= l.Current().Header.Epoch {
-		return nil
+	epochs := slices.DeleteFunc(reader.epochs, func(record backupEpoch) bool { return record.Chain.Latest.Header.Epoch <= l.Current().Header.Epoch })
+	if len(epochs) == 0 {
+		return reader.scanErr
 	}
-	ranges, err := reader.indexPages(ctx)
-	if err != nil {
-		return err
+	ranges, indexErr := reader.indexPages(ctx)
+	if err = reader.importEpoch(ctx, l, epochs[len(epochs)-1], ranges); err == nil {
+		return reader.scanErr
 	}
-	return l.Import(ctx, reader.last.Chain, reader.last.Members, func(_ context.Context, hashes []signing.Hash) ([]*manifest.Page, error) {
+	// Damage that the last epoch needs spoils each epoch since it was appended, and no earlier one. So the
+	// search bisects, and its last success is the latest epoch before the damage.
+	sort.Search(len(epochs)-1, func(index int) bool {
+		return ctx.Err() != nil || reader.importEpoch(ctx, l, epochs[index], ranges) != nil
+	})
+	return errors.Join(err, reader.scanErr, indexErr)
+}
+
+func (r *backupReader) importEpoch(ctx context.Context, l *Ledger, record backupEpoch, ranges map[signing.Hash]fileRange) error {
+	return l.Import(ctx, record.Chain, record.Members, func(_ context.Context, hashes []signing.Hash) ([]*manifest.Page, error) {
 		pages := make([]*manifest.Page, len(hashes))
 		for index, hash := range hashes {
-			data, err := reader.readRange(ranges[hash])
+			data, err := r.readRange(ranges[hash])
 			if err == nil {
 				pages[index], err = manifest.ParsePage(data)
 			}
@@ -155,7 +168,7 @@ func (l *Ledger) ImportBackup(ctx context.Context, path string) error {
 		}
 		return pages, nil
 	}, func(_ context.Context, start, count uint64) ([]signing.Hash, error) {
-		total := uint64(len(reader.ancestors))
-		return reader.ancestors[min(start, total):min(start+count, total)], nil
+		total := uint64(len(r.ancestors))
+		return r.ancestors[min(start, total):min(start+count, total)], nil
 	})
 }

@@ -1,12 +1,8 @@
 package ledger_test
 
 import (
-	"context"
-	"os"
 	"path/filepath"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -15,17 +11,8 @@ import (
 
 // waitForBackup maintains the file at path until it holds the epoch of l.
 func waitForBackup(t *testing.T, l *ledgertest.Ledger, path string) {
-	var running sync.WaitGroup
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer running.Wait()
-	defer cancel()
-	running.Go(func() { l.MaintainBackup(ctx, path) })
-	for restored := ledgertest.Open(t, l.Archive); restored.Current().Header != l.Current().Header; time.Sleep(10 * time.Millisecond) {
-		if err := restored.ImportBackup(t.Context(), path); ctx.Err() != nil {
-			_, statErr := os.Stat(path)
-			t.Fatalf("ImportBackup = %v, Stat = %v, expected a backup of epoch=%d", err, statErr, l.Current().Header.Epoch)
-		}
-	}
+	defer startBackup(t, l, path)()
+	waitForBackupEpoch(t, l, path)
 }
 
 func TestBackupWithALaterEpochThatDoesNotVerifyIsReplaced(t *testing.T) {

@@ -13,8 +13,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -56,17 +57,17 @@ type backupWriter struct {
 // MaintainBackup keeps the file at path at the ledger's epoch until ctx ends, for as long as the
 // server's operator is among the oldest HolderCount. Otherwise it deletes the file.
 func (l *Ledger) MaintainBackup(ctx context.Context, path string) {
+	startEpoch := l.Current().Header.Epoch
 	for hasWarned := false; ctx.Err() == nil; {
-		state, err := l.Current(), error(nil)
+		state := l.Current()
+		err := l.releaseBackup(path, state, state.Header.Epoch > startEpoch)
 		switch {
+		case err != nil:
 		case !l.needsBackup(state):
 			if err = os.Remove(path); errors.Is(err, fs.ErrNotExist) {
 				err = nil
 			}
-		case state.Header.Epoch == 0:
-		case l.hasLaterBackup(path, state.Header.Epoch):
-			err = fmt.Errorf("it has a later epoch than the ledger's epoch=%d; move it elsewhere if that epoch is lost", state.Header.Epoch)
-		default:
+		case state.Header.Epoch > 0:
 			err = l.writeBackup(ctx, path)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -74,11 +75,48 @@ func (l *Ledger) MaintainBackup(ctx context.Context, path string) {
 				l.options.Logger.Warn("cannot update the backup of the ledger", "path", path, "error", err)
 			}
 			hasWarned = true
-			_ = wakeup.Sleep(ctx, backupRetryInterval)
+			retryCtx, cancel := context.WithTimeout(ctx, backupRetryInterval)
+			_ = l.WaitForEpoch(retryCtx, state.Header.Epoch+1)
+			cancel()
 			continue
 		}
 		_ = l.WaitForEpoch(ctx, state.Header.Epoch+1)
 	}
+}
+
+// releaseBackup returns nil if the file at path may be replaced or deleted, which loses no epoch that state lacks.
+// hasAdvanced means that state was certified after the start, so that its generation had no later epoch then.
+func (l *Ledger) releaseBackup(path string, state *State, hasAdvanced bool) error {
+	var last certificate.Header
+	reader, damage := openBackup(path)
+	if errors.Is(damage, fs.ErrNotExist) {
+		return nil
+	} else if damage == nil {
+		defer func() { _ = reader.file.Close() }()
+		last, damage = reader.getLast().Chain.Latest.Header, reader.scanErr
+	}
+	if damage != nil && durable.ClassifyReadError(damage) == durable.ReadPostponed {
+		return damage
+	}
+	if last.Epoch > state.Header.Epoch {
+		if _, err := l.verifyCertificates(certificate.GenesisCheckpoint(l.genesis), reader.getLast().Chain); err == nil {
+			return fmt.Errorf("it has a later epoch than the ledger's epoch=%d; move it elsewhere if that epoch is lost", state.Header.Epoch)
+		}
+	}
+	if membership.GetGeneration(last.Epoch) < membership.GetGeneration(state.Header.Epoch) {
+		if hash, err := state.History.FindHeaderHash(last.Epoch); damage == nil && err == nil && hash == last.Hash() {
+			return nil
+		}
+		keptPath, err := Directory{Path: path, FileSystem: vfs.Default}.SetAside(ReasonDamaged)
+		if err == nil {
+			l.options.Logger.Warn("keeping a backup of the ledger that may have epochs which a recovery has skipped", "path", keptPath)
+		}
+		return err
+	}
+	if damage != nil && !hasAdvanced {
+		return fmt.Errorf("it may hide a later epoch than the ledger's epoch=%d, and is kept until the next one: %w", state.Header.Epoch, damage)
+	}
+	return nil
 }
 
 // needsBackup reports whether the archive has at most HolderCount storing operators, or the server belongs to
@@ -108,6 +146,10 @@ func (l *Ledger) writeBackup(ctx context.Context, path string) error {
 	if err := errors.Join(writer.appendEpoch(ctx), file.Sync()); err != nil {
 		return err
 	}
+	created, err := file.Stat()
+	if err != nil {
+		return err
+	}
 	if err := errors.Join(os.Rename(file.Name(), path), durable.SyncDirectory(filepath.Dir(path))); err != nil {
 		return err
 	}
@@ -118,8 +160,8 @@ func (l *Ledger) writeBackup(ctx context.Context, path string) error {
 		if err := writer.appendEpoch(context.WithoutCancel(ctx)); err != nil { // A stop leaves no epoch out.
 			return err
 		}
-		if _, err := os.Stat(path); err != nil {
-			return nil // Another program has deleted it, so the caller writes it anew.
+		if current, err := os.Stat(path); err != nil || !os.SameFile(current, created) {
+			return nil // Another program has deleted or replaced it, so the caller writes it anew.
 		}
 	}
 	return nil
