@@ -110,15 +110,15 @@ Interrupting this command does not end the drain, and neither does a restart; --
 		if err != nil {
 			return err
 		}
-		summary := "The data directory has no intact object, and takes none."
+		summary := "The other disks hold every intact block of the data directory, which takes no more files."
 		if isFurtherDisk {
-			summary = fmt.Sprintf("The other disks hold every intact object of %s. It is safe to unmount.", directory)
+			summary = fmt.Sprintf("The other disks hold every intact block of %s. It is safe to unmount.", directory)
 			if err := server.editDisk(ctx, directory, false, false); err != nil {
 				return err
 			}
 		}
 		if disk.DamagedCount > 0 {
-			summary += fmt.Sprintf(" %d damaged files stay in its quarantine directory.", disk.DamagedCount)
+			summary += fmt.Sprintf(" %d of its files were damaged, and await repair.", disk.DamagedCount)
 		}
 		return server.printDisks(global, command, summary)
 	})
@@ -139,7 +139,7 @@ func newDiskRemoveCommand(global *globalOptions) *cobra.Command {
 		}
 		if disk, err := server.fetchDisk(command.Context(), directory); err != nil {
 			return err
-		} else if disk.State != objectstore.DiskOffline && disk.State != objectstore.DiskDrained && !isForced {
+		} else if disk.State != objectstore.DiskOffline && !isForced {
 			return newUsageError("%s is %s; run 'mirrormesh disk drain' to keep its files, or pass --force", directory, disk.State)
 		}
 		if err := server.editDisk(command.Context(), directory, false, false); err != nil {

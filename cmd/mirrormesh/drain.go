@@ -76,6 +76,9 @@ func checkDrainCanFinish(status holdings.DrainStatus) error {
 	switch {
 	case status.IsCatchingUp || status.NeededCount > status.RestorableCount:
 		return nil
+	case status.OfflineDiskCount > 0:
+		return fmt.Errorf("do not switch this server off: %d of its disks are offline, and may have the last copy of a file; "+
+			"mount each, or give it up with 'mirrormesh disk remove', and repeat this command", status.OfflineDiskCount)
 	case status.RestorableCount > 0:
 		return fmt.Errorf("do not switch this server off: it stores %d replaced versions of format 1, which repair does not copy; "+
 			"ask the owner to run 'mirrormesh restore-versions', and repeat this command", status.RestorableCount)

@@ -42,6 +42,22 @@ func TestTheDocumentedBackupRestoresAdoptedFiles(t *testing.T) {
 	m.waitUntil(`echo after > after; mirrormesh publish after --as after --key "$KEY"`)
 }
 
+func TestTheDocumentedBackupRestoresFilesThatAreMovingBetweenDisks(t *testing.T) {
+	t.Parallel()
+	m, page := startMesh(t, 1), loadManual(t, "docs/manual/recovering.md")
+	operator := m.asOperatorOf(m.own)
+	m.runScript(createFiles + `mirrormesh publish tree --as tree --key "$KEY"`)
+	operator.runScript(`mirrormesh disk add --force "further disk"`)
+	operator.waitUntil(`test -n "$(find "further disk/objects" -type f)"`)
+	operator.runSection(page, "Take a backup")
+
+	require.NoError(t, m.network.Stop(m.own.Name))
+	m.runScript(`rm -r "further disk"`)
+	operator.runSection(page, "A restored backup")
+	require.NoError(t, m.network.Start(m.own.Name))
+	m.waitUntil("mirrormesh get -r tree -o copy; diff -r tree copy")
+}
+
 func TestTheDocumentedRotationKeepsTheKeyThatAnEarlierBackupNeeds(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, 2)

@@ -3,11 +3,14 @@ package config
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
@@ -86,6 +89,19 @@ func TestAddAdoptDirectoryKeepsComments(t *testing.T) {
 	if err != nil || strings.Join(actual.Storage.AdoptDirectories, ",") != "/srv/a,/srv/it's" || !bytes.HasPrefix(text, []byte("# A comment.")) {
 		t.Errorf("Load = %v, %v from:\n%s", actual.Storage.AdoptDirectories, err, text)
 	}
+}
+
+func TestConcurrentEditsAllTakeEffect(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "config.toml")
+	require.NoError(t, os.WriteFile(path, []byte(minimalFile), 0o600))
+	var group errgroup.Group
+	for index := range 16 {
+		group.Go(func() error { return AddAdoptDirectory(path, fmt.Sprint("/srv/tree-", index)) })
+	}
+	require.NoError(t, group.Wait())
+	settings, err := Load(path)
+	require.NoError(t, err)
+	require.Equal(t, "adopted directories", len(settings.Storage.AdoptDirectories), 16)
 }
 
 func TestAddAdoptDirectoryEditsFilesAsPeopleWriteThem(t *testing.T) {

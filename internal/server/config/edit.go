@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/gofrs/flock"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
@@ -33,7 +34,11 @@ func SetMember(list []string, directory string, isMember bool) []string {
 
 // EditDirectories lets edit replace the lists of directories in the file at path, and keeps the rest of
 // its text, its mode and its owner. It follows a symbolic link. It refuses an edit that would change any other value.
+// Concurrent calls run one after another.
 func EditDirectories(path string, edit func(*Storage)) error {
+	lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY)) // The edit replaces the file, and with it any lock.
+	defer func() { _ = lock.Close() }()
+	_ = lock.Lock() // Some systems lock no directory.
 	expected, err := Load(path)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -119,10 +120,42 @@ func (r *Removable) Probe() error {
 	return cmp.Or(r.Err(), err)
 }
 
-// IsSameDisk reports whether r has not ended, and its probes have found the same marker file as those of other.
-func (r *Removable) IsSameDisk(other *Removable) bool {
+// IsSameDisk reports whether r has been probed, has not ended, and shares its files with other. Two mounts of one
+// disk may have different device and inode numbers, and a union mount shares files in one direction only.
+func (r *Removable) IsSameDisk(other *Removable) (isSame bool, err error) {
 	info, otherInfo := r.markerInfo.Load(), other.markerInfo.Load()
-	return r.Err() == nil && info != nil && otherInfo != nil && os.SameFile(*info, *otherInfo)
+	if r.Err() != nil || info == nil || otherInfo == nil {
+		return false, nil
+	}
+	isSame = os.SameFile(*info, *otherInfo)
+	if !isSame {
+		isSame, err = r.isVisibleThrough(other)
+	}
+	if !isSame && err == nil {
+		isSame, err = other.isVisibleThrough(r)
+	}
+	return isSame, err
+}
+
+// isVisibleThrough reports whether a new file of r appears in other. No cache knows its random name.
+func (r *Removable) isVisibleThrough(other *Removable) (bool, error) {
+	name := ".identity-" + rand.Text()
+	file, err := r.guard.Create(r.FormatPath(name))
+	if err != nil {
+		return false, ignoreLasting(err)
+	}
+	defer func() { _ = r.Remove(name) }() // A file that remains is empty.
+	_ = file.Close()                      // Only its name matters.
+	_, err = other.Lstat(name)
+	return err == nil, ignoreLasting(err)
+}
+
+// ignoreLasting returns err only if it is due to a lack of descriptors or memory.
+func ignoreLasting(err error) error {
+	if err != nil && durable.ClassifyReadError(err) == durable.ReadPostponed {
+		return err
+	}
+	return nil
 }
 
 // ProbeWrites returns the error of a synced write, or of the first of directories that refuses one. Lack of space is no error.

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -37,15 +38,23 @@ func TestConfiguredDiskIsForeignOnlyWhileBothKeysAreActive(t *testing.T) {
 	}
 }
 
-// The first server has marked the disk with its former key, and has used it since with the new one.
-func TestKnownIssueDiskMarkedBeforeARotationIsAcceptedByAnotherServer(t *testing.T) {
-	archive, directory := membershiptest.New(2, 2), t.TempDir()
+// The first server has marked the disk with its former key.
+func TestDiskMarkedBeforeARotationStaysItsServers(t *testing.T) {
+	archive, directory, rotatedKey := membershiptest.New(4, 4), t.TempDir(), membershiptest.DeriveKey("rotated")
 	store := ledgertest.Open(t, archive)
 	openDisk := func(key signing.PrivateKey) *backend.Removable {
 		options := newDiskOptions(Config{ArchiveID: archive.ID, DataDirectory: "/data", Server: key.Public(), Ledger: store.Ledger})
 		return backend.NewRemovable(backend.OS, directory, options.Marker, time.Minute)
 	}
-	require.NoError(t, openDisk(membershiptest.DeriveKey("former")).Mark(nil, false), openDisk(archive.ServerKeys[0]).Probe())
-	err := openDisk(archive.ServerKeys[1]).Probe()
-	knownissue.ExpectFailure(t, errors.Is(err, backend.ErrUnmounted), "Probe = %v for another server's disk", err)
+	require.NoError(t, openDisk(archive.ServerKeys[0]).Mark(nil, false))
+	members := store.Current().Members
+	former := members.Servers[0]
+	operator, profile := members.Operators[former.OperatorIndex], former.Profile()
+	profile.Key = rotatedKey.Public()
+	change := membership.Change{Kind: membership.EditServers, Operator: operator.Name, Revision: operator.Revision, LastValidEpoch: 1,
+		Keys: []signing.PublicKey{former.Key}, Servers: []membership.NewServer{profile}}
+	store.Advance(changeset.Change{Membership: new(membership.SignedChange{Change: change}.Endorse(archive.ID, archive.OperatorKeys[0]))})
+
+	require.NoError(t, openDisk(rotatedKey).Probe())
+	require.ErrorIs(t, openDisk(archive.ServerKeys[1]).Probe(), backend.ErrUnmounted)
 }

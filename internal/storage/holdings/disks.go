@@ -44,17 +44,28 @@ type diskMarker struct {
 
 func newDiskOptions(config Config) objectstore.DiskOptions {
 	own := diskMarker{config.ArchiveID, filepath.Clean(config.DataDirectory), config.Server}
-	// Another key may be this server's before a rotation, unless both are active.
 	marker := backend.Marker{Content: textfile.EncodeJSON(own), IsOwn: func(content []byte) bool {
-		members := config.Ledger.Current().Members
-		isActive := func(key signing.PublicKey) bool {
-			index, isMember := members.FindServer(key)
-			return isMember && members.Servers[index].State == membership.ServerActive
-		}
 		var found diskMarker
-		return json.Unmarshal(content, &found) == nil && found.ArchiveID == own.ArchiveID && found.DataDirectory == own.DataDirectory && (!isActive(found.Server) || !isActive(own.Server))
+		return json.Unmarshal(content, &found) == nil && found.ArchiveID == own.ArchiveID && found.DataDirectory == own.DataDirectory &&
+			!areDifferentServers(config.Ledger.Current().Members, found.Server, own.Server)
 	}}
 	return objectstore.DiskOptions{Layout: config.Disks, Marker: marker, Timeout: max(minDiskTimeout, config.Policy.AttestationInterval), Logger: config.Logger}
+}
+
+// areDifferentServers reports whether the keys belong to two active servers. A rotation keeps the operator and the name.
+func areDifferentServers(members *membership.Membership, key, otherKey signing.PublicKey) bool {
+	findActiveIndex := func(key signing.PublicKey) int {
+		index, isMember := members.FindServer(key)
+		if !isMember {
+			return -1
+		}
+		named := members.Servers[index]
+		return slices.IndexFunc(members.Servers, func(server membership.Server) bool {
+			return server.State == membership.ServerActive && server.OperatorIndex == named.OperatorIndex && server.Name == named.Name
+		})
+	}
+	index, otherIndex := findActiveIndex(key), findActiveIndex(otherKey)
+	return index >= 0 && otherIndex >= 0 && index != otherIndex
 }
 
 // Disks returns the data directory and the further disks.

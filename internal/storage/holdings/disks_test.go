@@ -332,6 +332,21 @@ func TestDrainKeepsWhatFitsNowhereAndCopiesNoDamage(t *testing.T) {
 	require.Equal(t, "covered objects", h.countCovered(objects...), len(objects)-1)
 }
 
+func TestServerDrainWaitsForAnOfflineDisk(t *testing.T) {
+	h := newDiskHarness(t).setLayout()
+	h.publishOnAllDisks()
+	require.NoError(t, h.SetDraining(true))
+	isSafeToStop := func() bool {
+		status, err := h.MeasureDrain(t.Context(), func(content.ID, uint64) bool { return true })
+		require.NoError(t, err)
+		return status.IsSafeToStop()
+	}
+	require.Equal(t, "isSafeToStop with every disk", isSafeToStop(), true)
+	h.faults.setHook(func(string) error { return syscall.EIO })
+	h.waitForState(objectstore.DiskOffline)
+	require.Equal(t, "isSafeToStop without a disk", isSafeToStop(), false)
+}
+
 func TestObjectThatFitsOnNoSingleDiskBlocksNoOther(t *testing.T) {
 	h := newDiskHarness(t, 1<<20, 1<<20, 1<<20).setLayout()
 	large, small := h.newObjects(1, 1500<<10), h.newObjects(10, largeSize)

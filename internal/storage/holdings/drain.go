@@ -101,13 +101,15 @@ type DrainStatus struct {
 	AbsenceSeconds    int64 `json:"absence_seconds,omitempty"`
 	// CappedServerCount servers have a monthly budget below the bytes that they share with this one, so they count as no own copies.
 	CappedServerCount int `json:"capped_server_count,omitempty"`
+	// OfflineDiskCount configured disks may have the last copy of any object.
+	OfflineDiskCount int `json:"offline_disk_count,omitempty"`
 	// admissionCount is that of drainReceipts before the measurement.
 	admissionCount uint64
 }
 
 // IsSafeToStop reports whether a drain has finished.
 func (d DrainStatus) IsSafeToStop() bool {
-	return d.IsDraining && !d.IsCatchingUp && d.NeededCount == 0 && d.MissingVoterCount == 0 && !d.LacksReceipts
+	return d.IsDraining && !d.IsCatchingUp && d.NeededCount == 0 && d.MissingVoterCount == 0 && !d.LacksReceipts && d.OfflineDiskCount == 0
 }
 
 // MeasureDrain asks isHeldElsewhere about every live object that is stored here, claimed or not.
@@ -126,6 +128,7 @@ func (d *drainer) MeasureDrain(ctx context.Context, isHeldElsewhere func(id cont
 		stored, listErr := d.store.List(byte(prefix))
 		quarantined, quarantineErr := d.store.ListQuarantined(byte(prefix))
 		err = errors.Join(listErr, quarantineErr, ctx.Err())
+		status.OfflineDiskCount = max(status.OfflineDiskCount, d.store.Disks.CountOffline())
 		for _, id := range attestation.SortIDs(append(stored, quarantined...)) {
 			if err == nil {
 				err = d.measureDrainObject(&status, id, uncertified[id] || (hasDamagedPin && !d.store.IsAdopted(id)), isHeldElsewhere)

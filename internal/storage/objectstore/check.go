@@ -132,6 +132,9 @@ func (s *Store) quarantine(d *disk, id content.ID, checked fs.FileInfo) {
 	replacedBytes, _ := d.measureFile(quarantinePath) // Usually absent.
 	if err := d.Rename(path, quarantinePath); err == nil {
 		d.space.add(id[0], -replacedBytes)
+		if d.drain.Load() == nil {
+			s.Disks.restartDrains()
+		}
 	} else if !errors.Is(err, fs.ErrNotExist) && !d.hasEnded() {
 		s.unmovable.Store(id, true)
 	}
@@ -160,7 +163,14 @@ func (s *Store) Restore(id content.ID, observer io.Writer) (isRestored bool, err
 	if _, nameErr := d.Lstat(path); !errors.Is(nameErr, fs.ErrNotExist) || err != nil || !isUnchanged(current, checked) {
 		return false, nil
 	}
-	return d.Rename(quarantinePath, path) == nil, nil // If a crash undoes the rename, the next scrub repeats it.
+	if d.Rename(quarantinePath, path) != nil { // If a crash undoes the rename, the next scrub repeats it.
+		return false, nil
+	}
+	s.unmovable.Delete(id)
+	if d.drain.Load() != nil {
+		s.Disks.restartDrains()
+	}
+	return true, nil
 }
 
 func isUnchanged(current, checked fs.FileInfo) bool {

@@ -18,7 +18,7 @@ type DamagedCopy struct {
 // A quarantined link does not qualify, since its target may now be a private file.
 func (s *Store) OpenDamaged(object content.Object) (*DamagedCopy, error) {
 	kind := quarantineName
-	if _, isUnmovable := s.unmovable.Load(object.ID); isUnmovable {
+	if _, isUnmovable := s.unmovable.Load(object.ID); isUnmovable && !s.IsAbsent(object.ID) {
 		kind = objectsName
 	}
 	d, info, err := search(s.Disks, kind, object.ID, (*disk).Lstat)

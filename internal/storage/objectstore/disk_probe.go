@@ -54,7 +54,7 @@ func (set *DiskSet) openDisk(directory string, slot *diskSlot) (*disk, []Part, e
 	for prefix := range d.lacksPrefix {
 		d.lacksPrefix[prefix].Store(!slices.Contains(names, fmt.Sprintf("%02x", prefix)))
 	}
-	d.probeWrites()
+	set.probeWrites(d)
 	parts, err := d.loadParts()
 	if err := errors.Join(err, d.refreshSpace()); err != nil {
 		return nil, nil, err
@@ -67,19 +67,42 @@ func (set *DiskSet) probeExclusively(directory string, removable *backend.Remova
 	if err := removable.Probe(); err != nil {
 		return err
 	}
+	others := map[string]*backend.Removable{}
 	set.mutex.Lock()
-	defer set.mutex.Unlock()
 	for otherDirectory, slot := range set.slots {
-		if otherDirectory != directory && slot.backend != nil && slot.backend.IsSameDisk(removable) {
+		if otherDirectory != directory && slot.backend != nil {
+			others[otherDirectory] = slot.backend
+		}
+	}
+	set.mutex.Unlock()
+	for otherDirectory, other := range others {
+		isSame, err := other.IsSameDisk(removable)
+		if err != nil {
+			return fmt.Errorf("compare it with %s: %w", otherDirectory, err)
+		}
+		set.mutex.Lock() // Of two concurrent probes, only the first ends its backend.
+		if isSame && other.Err() == nil {
 			removable.End(fmt.Errorf("it is the same directory as %s; check the mounts and links", otherDirectory))
 		}
+		set.mutex.Unlock()
 	}
 	return removable.Err()
 }
 
-// probeWrites sets writeErr, and reports whether the disk has started or stopped taking writes.
-func (d *disk) probeWrites() (isChanged bool) {
+// probeDisks probes each further disk now. One that has failed ends, which changes the ranking.
+func (r *ranking) probeDisks() (err error) {
+	for _, d := range r.online[1:] {
+		err = errors.Join(err, d.removable.Probe())
+	}
+	return err
+}
+
+// probeWrites sets d.writeErr, and reports whether the disk has started or stopped taking writes.
+func (set *DiskSet) probeWrites(d *disk) (isChanged bool) {
 	err := d.removable.ProbeWrites(listObjectDirectories())
+	if err == nil && d.writeErr.Load() != nil { // Two read-only directories cannot be compared.
+		err = set.probeExclusively(d.directory, d.removable)
+	}
 	if err == nil {
 		return d.writeErr.Swap(nil) != nil
 	}
@@ -109,7 +132,7 @@ func (set *DiskSet) probe(directory string, slot *diskSlot, d *disk) {
 	switch {
 	case d != nil:
 		if d.removable.Probe() == nil && (d.removable.TakeFault() || d.writeErr.Load() != nil) {
-			isChanged = d.probeWrites()
+			isChanged = set.probeWrites(d)
 		}
 		err = d.removable.Err()
 	case slot.backend == nil || !slot.backend.IsBusy(): // A blocked rename or removal could undo a new write.

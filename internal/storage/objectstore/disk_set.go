@@ -120,6 +120,15 @@ func (set *DiskSet) SetLayout(layout DiskLayout) {
 	set.publishLocked()
 }
 
+// restartDrains withdraws the result of each drain, after a draining disk has gained an intact copy or another has lost one.
+func (set *DiskSet) restartDrains() {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if len(set.layout.Draining) > 0 {
+		set.publishLocked()
+	}
+}
+
 // publishLocked ranks the attached disks, and signals a change.
 func (set *DiskSet) publishLocked() {
 	online := []*disk{set.home}

@@ -7,9 +7,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/gofrs/flock"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -19,6 +24,8 @@ const (
 	maxMoveBytes = 256 << 20
 )
 
+const backupPollInterval = 200 * time.Millisecond
+
 // drainProgress lasts from the start of a disk's drain to its end. No commit adds an object to the disk meanwhile.
 type drainProgress struct{ lastPass atomic.Pointer[movePass] }
 
@@ -26,6 +33,8 @@ type drainProgress struct{ lastPass atomic.Pointer[movePass] }
 type movePass struct {
 	store  *Store
 	source *disk
+	// ranked is the ranking for which the result holds.
+	ranked *ranking
 	// isDraining means that every object must move. Otherwise one that fits nowhere better stays.
 	isDraining bool
 	// onDamage takes the error of [Store.Check] for a file that cannot be copied.
@@ -35,8 +44,8 @@ type movePass struct {
 }
 
 // Rebalance moves each object to the best-ranked disk with space for it, and so empties the draining disks. It verifies
-// each one, and deletes the old copy once the new one is durable. It stops early if the ranking changes, which
-// [DiskSet.Changed] signals. One call runs at a time.
+// each one, and deletes the old copy once the new one is durable. The damaged files of a draining disk move as they are.
+// It stops early if the ranking changes, which [DiskSet.Changed] signals. One call runs at a time.
 func (s *Store) Rebalance(ctx context.Context, onDamage func(content.ID, error) error) error {
 	ranked := s.Disks.ranking.Load()
 	return s.Disks.visitOnline(func(source *disk) error {
@@ -44,7 +53,7 @@ func (s *Store) Rebalance(ctx context.Context, onDamage func(content.ID, error) 
 		if drain == nil && !source.acceptsWrites() { // It could delete no copy.
 			return nil
 		}
-		pass := &movePass{store: s, source: source, isDraining: drain != nil, onDamage: onDamage}
+		pass := &movePass{store: s, source: source, ranked: ranked, isDraining: drain != nil, onDamage: onDamage}
 		for prefix := range PrefixCount {
 			if pass.isDraining || ranked.byPrefix[prefix][0] != source {
 				pass.err = cmp.Or(pass.err, pass.movePrefix(ctx, byte(prefix)))
@@ -54,6 +63,7 @@ func (s *Store) Rebalance(ctx context.Context, onDamage func(content.ID, error) 
 			}
 		}
 		if drain != nil {
+			pass.err = cmp.Or(pass.err, ranked.probeDisks())
 			drain.lastPass.Store(pass)
 		}
 		return pass.err
@@ -75,17 +85,52 @@ func (p *movePass) movePrefix(ctx context.Context, prefix byte) error {
 		byteCount, err := p.stageCopy(ctx, batch, id)
 		firstErr, batchBytes = cmp.Or(firstErr, err), batchBytes+byteCount
 		if index == len(ids)-1 || len(batch.entries) == maxMoveCount || batchBytes >= maxMoveBytes || ctx.Err() != nil {
-			firstErr, batchBytes = cmp.Or(firstErr, batch.Commit(nil), p.store.RefreshSpace()), 0
+			firstErr, batchBytes = cmp.Or(firstErr, p.commitMoves(ctx, batch), p.store.RefreshSpace()), 0
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
-	quarantined, err := p.source.listIDs(quarantineName, prefix)
-	p.damagedCount += int64(len(quarantined))
+	if p.isDraining {
+		quarantined, err := p.source.listIDs(quarantineName, prefix)
+		for _, id := range quarantined {
+			firstErr = cmp.Or(firstErr, p.moveDamaged(ctx, quarantineName, id))
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
 	lock.Lock()
 	defer lock.Unlock()
-	return cmp.Or(firstErr, err, p.source.recount(prefix))
+	return cmp.Or(firstErr, p.source.recount(prefix))
+}
+
+// commitMoves commits batch unless a backup is running. The batch is empty afterwards.
+func (p *movePass) commitMoves(ctx context.Context, batch *Batch) error {
+	unlock, err := p.store.excludeBackups(ctx)
+	if err == nil {
+		defer unlock()
+	} else {
+		for _, staged := range batch.entries {
+			staged.isCancelled.Store(true)
+		}
+	}
+	return cmp.Or(err, batch.Commit(nil))
+}
+
+// excludeBackups waits for a shared flock of the data directory. The manual's backup holds an exclusive one: it
+// would miss a file that moves from a disk that it has yet to read to one that it has read.
+func (s *Store) excludeBackups(ctx context.Context) (unlock func(), _ error) {
+	lock := flock.New(s.home.directory, flock.SetFlag(os.O_RDONLY))
+	_, err := lock.TryRLockContext(ctx, backupPollInterval)
+	if err != nil && (ctx.Err() != nil || durable.ClassifyReadError(err) == durable.ReadPostponed) {
+		return nil, err
+	}
+	return func() { _ = lock.Close() }, nil // After any other error, a backup cannot lock the directory either.
+}
+
+// listTargets returns the disks that rank above the source.
+func (p *movePass) listTargets(id content.ID) []*disk {
+	ranked := p.store.Disks.rank(id[0])
+	return ranked[:max(0, slices.Index(ranked, p.source))]
 }
 
 // stageCopy adds the object to batch if it is to move, and returns its size.
@@ -99,8 +144,7 @@ func (p *movePass) stageCopy(ctx context.Context, batch *Batch, id content.ID) (
 	}
 	staged := stagedObject{object: content.Object{ID: id, Size: info.Size()}, source: p.source}
 	tryReserve := func() (err error) {
-		ranked := p.store.Disks.rank(id[0])
-		staged.disk, err = reserveOnFirst(ranked[:max(0, slices.Index(ranked, p.source))], staged.object)
+		staged.disk, err = reserveOnFirst(p.listTargets(id), staged.object)
 		return err
 	}
 	if p.isDraining {
@@ -124,7 +168,10 @@ func (p *movePass) stageCopy(ctx context.Context, batch *Batch, id content.ID) (
 	}
 	// The fault may be that of either disk.
 	if _, _, checkErr := p.store.checkCopy(id, contextWriter{ctx}, p.source); IsLost(checkErr) {
-		return 0, cmp.Or(p.source.CheckMounted(), p.onDamage(id, checkErr))
+		err = cmp.Or(p.source.CheckMounted(), p.onDamage(id, checkErr))
+		if _, isUnmovable := p.store.unmovable.Load(id); isUnmovable && err == nil && p.isDraining {
+			err = p.moveDamaged(ctx, objectsName, id)
+		}
 	}
 	return 0, err
 }
