@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -18,12 +19,20 @@ type Directory struct {
 	sentinelPath string
 	// syncedDirectories has the paths of the directories whose own entries are known to be durable.
 	syncedDirectories sync.Map
+	// writes covers the calls that create, write or rename a file.
+	writes, fileSyncs callLimit
+	// syncingPathCount counts the files and directories whose fsync is running or waiting.
+	syncingPathCount atomic.Int64
+	volume           sharedVolume
 }
 
 // NewDirectory does no I/O.
 func NewDirectory(fileSystem FileSystem, path string) *Directory {
 	path = filepath.Clean(path)
-	return &Directory{path: path, fileSystem: fileSystem, sentinelPath: path}
+	return &Directory{
+		path: path, fileSystem: fileSystem, sentinelPath: path,
+		writes: newCallLimit(maxWriteCount), fileSyncs: newCallLimit(maxFileSyncCount), volume: sharedVolume{syncs: newCallLimit(1)},
+	}
 }
 
 // FormatPath returns the path of the file with that name.
@@ -101,7 +110,8 @@ func (d *Directory) CheckMounted() error {
 
 // createIn runs create, which makes an entry at path, and creates path's directories if needed.
 func (d *Directory) createIn(path string, create func(path string) error) error {
-	err := create(path)
+	createEntry := func() error { return create(path) }
+	err := d.writes.runCalls(1, createEntry)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -113,5 +123,5 @@ func (d *Directory) createIn(path string, create func(path string) error) error 
 	if err := d.createIn(directory, d.fileSystem.Mkdir); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return create(path)
+	return d.writes.runCalls(1, createEntry)
 }

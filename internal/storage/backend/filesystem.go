@@ -12,9 +12,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
 )
 
-// syncConcurrency bounds the fsync calls of one batch. Concurrent calls share a journal commit.
-const syncConcurrency = 16
-
 // File is an open file. [*os.File] implements it.
 type File interface {
 	io.ReaderAt
@@ -90,7 +87,7 @@ func (osFileSystem) List(path string) ([]string, error)     { return vfs.Default
 
 func (osFileSystem) Sync(paths []string) error {
 	var group errgroup.Group
-	group.SetLimit(syncConcurrency)
+	group.SetLimit(maxFileSyncCount)
 	for _, path := range paths {
 		group.Go(func() error { return durable.SyncDirectory(path) }) // Open and fsync: it suits a file too.
 	}

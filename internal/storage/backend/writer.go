@@ -3,12 +3,13 @@ package backend
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// wholeSyncPathCount is the number of files or directories from which one sync of the volume
-// replaces their fsync calls. journal/ingest-sync.md has the measurements.
+// wholeSyncPathCount is the number of files or directories, of all concurrent writers, from which
+// a sync of the volume replaces their fsync calls. journal/ingest-sync.md has the measurements.
 const wholeSyncPathCount = 64
 
 // directoryWriter is the [Writer] of a [Directory]. The kernel need not report a failed write to a
@@ -16,7 +17,7 @@ const wholeSyncPathCount = 64
 type directoryWriter struct {
 	directory *Directory
 	// volume is nil before the first file, and on a system that cannot sync a volume.
-	volume        File
+	volume        *volumeUser
 	hasOpenedFile bool
 	// files are open and unsynced. hasClosedFiles means that further ones depend on volume.
 	files          []File
@@ -31,17 +32,24 @@ func (w *directoryWriter) Create(name string) (file File, err error) {
 		file, err = w.directory.fileSystem.Create(path)
 		return err
 	})
-	return file, err
+	return w.limitWrites(file, err)
 }
 
 func (w *directoryWriter) Overwrite(name string) (File, error) {
 	w.openVolume()
-	return w.directory.fileSystem.OpenForWrite(w.directory.FormatPath(name))
+	return w.limitWrites(w.directory.fileSystem.OpenForWrite(w.directory.FormatPath(name)))
+}
+
+func (w *directoryWriter) limitWrites(file File, openErr error) (File, error) {
+	if openErr != nil {
+		return nil, openErr
+	}
+	return limitedFile{file, w.directory.writes}, nil
 }
 
 func (w *directoryWriter) openVolume() {
 	if !w.hasOpenedFile {
-		w.volume, _ = w.directory.fileSystem.OpenVolume(w.directory.path) // Without it, each file is synced.
+		w.volume = w.directory.volume.addUser(w.directory.fileSystem, w.directory.path) // Without it, each file is synced.
 		w.hasOpenedFile = true
 	}
 }
@@ -75,20 +83,33 @@ func (w *directoryWriter) closeFiles() {
 
 // sync closes the files, and makes their contents durable with the existing files and directories in paths.
 func (w *directoryWriter) sync(paths ...string) error {
-	var group errgroup.Group
-	group.SetLimit(syncConcurrency)
-	if w.hasClosedFiles || (w.volume != nil && len(w.files)+len(paths) >= wholeSyncPathCount) {
-		group.Go(w.volume.Sync)
+	d, pathCount := w.directory, int64(len(w.files)+len(paths))
+	if w.hasClosedFiles || (w.volume != nil && pathCount > 0 && pathCount+d.syncingPathCount.Load() >= wholeSyncPathCount) {
+		w.err = errors.Join(w.err, w.volume.sync())
 	} else {
-		group.Go(func() error { return w.directory.fileSystem.Sync(paths) })
-		for _, file := range w.files {
-			group.Go(file.Sync)
-		}
+		w.err = errors.Join(w.err, d.syncEach(w.files, paths))
 	}
-	w.err = errors.Join(w.err, group.Wait())
 	w.hasClosedFiles = false
 	w.closeFiles()
 	return w.err
+}
+
+// syncEach calls fsync for files and paths.
+func (d *Directory) syncEach(files []File, paths []string) error {
+	pathCount := int64(len(files) + len(paths))
+	d.syncingPathCount.Add(pathCount)
+	defer d.syncingPathCount.Add(-pathCount)
+	var group errgroup.Group
+	group.SetLimit(maxFileSyncCount)
+	for chunk := range slices.Chunk(paths, wholeSyncPathCount) { // Other writers get a turn between the chunks.
+		group.Go(func() error {
+			return d.fileSyncs.runCalls(min(len(chunk), maxFileSyncCount), func() error { return d.fileSystem.Sync(chunk) })
+		})
+	}
+	for _, file := range files {
+		group.Go(func() error { return d.fileSyncs.runCalls(1, file.Sync) })
+	}
+	return group.Wait()
 }
 
 // Sync includes each ancestor directory that this process has not synced: an earlier one may have created it and crashed.
@@ -120,7 +141,7 @@ func (w *directoryWriter) Sync(names []string, existingFiles ...string) error {
 func (w *directoryWriter) Close() {
 	w.closeFiles()
 	if w.volume != nil {
-		_ = w.volume.Close() // Read-only.
+		w.volume.close()
 	}
 	*w = directoryWriter{directory: w.directory}
 }

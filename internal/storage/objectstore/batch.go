@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/durable"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/lowpriority"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
@@ -116,7 +117,7 @@ func (b *Batch) AddStored(object content.Object) error {
 		return ErrNotFound
 	}
 	sha256Hash := sha256.New()
-	d, size, err := b.store.checkCopy(object.ID, sha256Hash, nil)
+	d, size, err := b.store.checkCopy(object.ID, lowpriority.NewWriter(sha256Hash), nil)
 	if err != nil {
 		return err
 	}

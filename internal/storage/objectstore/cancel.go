@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/lowpriority"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 )
 
@@ -50,7 +51,7 @@ func (o stagedObject) checkCancelled() error {
 	return nil
 }
 
-// cancellableReader ends the source of a staged object when that is cancelled.
+// cancellableReader ends the source of a staged object when that is cancelled. Each block yields to other work before it is hashed.
 type cancellableReader struct {
 	source io.Reader
 	staged stagedObject
@@ -58,6 +59,7 @@ type cancellableReader struct {
 
 func (r cancellableReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.source.Read(buffer)
+	lowpriority.Yield()
 	if cancelErr := r.staged.checkCancelled(); cancelErr != nil {
 		return 0, cancelErr
 	}

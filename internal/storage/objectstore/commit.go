@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/lowpriority"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/backend"
 )
@@ -31,6 +32,7 @@ func (b *Batch) Commit(pin *Pin) error {
 	var installed []stagedObject
 	for _, staged := range b.entries {
 		if err == nil {
+			lowpriority.Yield()
 			err = b.store.install(staged, b.writes[staged.disk])
 		}
 		if err == nil {

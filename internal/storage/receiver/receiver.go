@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/lowpriority"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -175,6 +176,7 @@ func (r *Receiver) receiveUpload(ctx context.Context, parameters url.Values, sou
 	if err != nil {
 		return protocol.UploadResult{}, uploadError{http.StatusBadRequest, err}
 	}
+	lowpriority.Yield()
 	offer, err := r.admitUpload(header, addsNoCopy(header, parameters))
 	if err != nil {
 		return protocol.UploadResult{}, err

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/lowpriority"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -225,6 +226,7 @@ func (f *fetch) runTask(ctx context.Context, next task) outcome {
 	}
 	f.progress.DiskTaskCount.Add(1)
 	defer f.progress.DiskTaskCount.Add(-1)
+	lowpriority.Yield()
 	upload := f.upload.Fork()
 	// The publisher may have sent an object itself, after its sources had failed.
 	result.indexes = slices.DeleteFunc(slices.Clone(next.indexes), func(index uint32) bool {

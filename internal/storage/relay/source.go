@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/lowpriority"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -115,7 +116,9 @@ type sender struct {
 	file backend.File
 }
 
+// flush yields after the write, so that a busy server's header does not look like silence.
 func (s *sender) flush() error {
+	defer lowpriority.Yield()
 	_, err := s.response.Write(s.buffer)
 	s.buffer = s.buffer[:0]
 	return errors.Join(err, s.controller.Flush())
