@@ -19,6 +19,7 @@ import (
 var (
 	errNotSigning = publicerror.Errorf("the server signs nothing now: it is starting, superseded or not an active member")
 	errBlocked    = errors.New("this server's operator blocks the file for legal reasons, so only its assigned auditors may challenge it")
+	errStaged     = errors.New("the file is only staged, so only members may challenge it")
 )
 
 // challenger describes the sender of a challenge.
@@ -29,6 +30,8 @@ type challenger struct {
 	onInvalid func(error)
 	// isAuditor allows samples of blocked files. Refusing those to auditors would let a cheat block what it has deleted.
 	isAuditor bool
+	// isMember allows samples of staged files, which no reader may have.
+	isMember bool
 }
 
 func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
@@ -47,7 +50,7 @@ func (s *Service) handlePeerChallenge(ctx context.Context, from signing.PublicKe
 				s.config.Monitor.ReportViolation(from, violation)
 			}
 		},
-		isAuditor: s.IsAuditor(from),
+		isAuditor: s.IsAuditor(from), isMember: true,
 	})
 }
 
@@ -77,6 +80,8 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch {
 	case errors.Is(err, challenge.ErrInvalid):
 		http.Error(writer, err.Error(), http.StatusBadRequest)
+	case errors.Is(err, errStaged):
+		http.Error(writer, err.Error(), http.StatusForbidden)
 	case errors.Is(err, errBlocked):
 		http.Error(writer, err.Error(), http.StatusUnavailableForLegalReasons)
 	case errors.Is(err, errRateLimited):
@@ -123,7 +128,7 @@ func (s *Service) answerChallenge(ctx context.Context, question challenge.Challe
 		if err := ctx.Err(); err != nil {
 			return challenge.SignedResponse{}, err
 		}
-		if err := s.appendAnswer(&response, sample, &claimed, sender.isAuditor); err != nil {
+		if err := s.appendAnswer(&response, sample, &claimed, sender); err != nil {
 			return challenge.SignedResponse{}, err
 		}
 	}
@@ -151,14 +156,17 @@ func (s *Service) answerChallenge(ctx context.Context, question challenge.Challe
 // appendAnswer answers one sample. claimed is the inventory from when the challenge arrived.
 // The size comes from the manifest, never from the challenger. A live file that is still on disk is
 // proven even if it is no longer claimed, since the challenger may hold an older attestation.
-func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sample, claimed *attestation.Inventory, isAuditor bool) error {
+func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sample, claimed *attestation.Inventory, sender challenger) error {
 	record, found, err := s.config.Ledger.LookupID(sample.ID)
 	if err != nil {
 		s.logger.Warn("cannot look up a challenged file", "id", sample.ID, "error", err)
 		return publicerror.Errorf("the server cannot read its manifest now")
 	}
 	isLive := found && record.IsLive()
-	if isLive && !isAuditor && s.blocked.Load().Contains(sample.ID, record.Path) {
+	if record.IsStaged() && !sender.isMember { // A signed "not claimed" would contradict the inventory.
+		return fmt.Errorf("file %s: %w", sample.ID, errStaged)
+	}
+	if isLive && !sender.isAuditor && s.blocked.Load().Contains(sample.ID, record.Path) {
 		return fmt.Errorf("file %s: %w", sample.ID, errBlocked)
 	}
 	answer := challenge.Answer{ID: sample.ID, Index: sample.Index, Status: challenge.StatusNotClaimed}
@@ -176,7 +184,7 @@ func (s *Service) appendAnswer(response *challenge.Response, sample challenge.Sa
 		case proofErr == nil:
 			answer.Status, answer.Size, answer.Proof = challenge.StatusProven, record.Object.Size, &proof
 			// A witness could otherwise learn the secret time of a trial's challenge from this server.
-			if !isAuditor {
+			if !sender.isAuditor {
 				s.deliveries.RecordSpan(sample.ID, content.Span{Offset: sample.Index * content.ChunkSize, Length: int64(len(proof.Chunk))})
 			}
 		case !record.IsLive() || !claimed.Covers(sample.ID, record.AddedEpoch, shardBits):

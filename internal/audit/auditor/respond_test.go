@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -160,6 +161,26 @@ func FuzzHealthyServerSignsNothingHarmful(f *testing.F) {
 		reply, err := server.service.answerRequest(t.Context(), request, challenger{onInvalid: func(error) {}, admit: func(int) (func(), error) { return func() {}, nil }})
 		if err == nil {
 			checkHarmless(t, server.service.config.ArchiveID, reply)
+		}
+	})
+}
+
+func TestOnlyMembersMayChallengeAStagedFile(t *testing.T) {
+	runMesh(t, 2, func(m *testMesh) {
+		server, id := m.servers[0], testFiles()[1].object.ID
+		staged := *server.holdings.ledger.Load()
+		record := staged.records[id]
+		record.Path, staged.records = "", maps.Clone(staged.records)
+		staged.records[id] = record
+		server.holdings.ledger.Store(&staged)
+		request := encodeChallenge(server, challenge.Sample{ID: id})
+		if actual := postChallenge(server, "192.0.2.1:1", request); actual.Code != http.StatusForbidden {
+			m.t.Errorf("a reader's challenge has status=%d, expected %d", actual.Code, http.StatusForbidden)
+		}
+		reply, err := server.service.handlePeerChallenge(m.t.Context(), m.servers[1].service.key, request)
+		require.NoError(m.t, err)
+		if actual := checkHarmless(m.t, m.archive.ID, reply).Answers[0].Status; actual != challenge.StatusProven {
+			m.t.Errorf("a member's challenge has status=%d, expected a proof", actual)
 		}
 	})
 }

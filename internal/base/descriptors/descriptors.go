@@ -1,6 +1,6 @@
 // Package descriptors divides the process's limit on open files among its users.
 //
-// Invariant: readers and unauthenticated peers together hold at most 25/32 of the limit. The rest
+// Invariant: readers and unauthenticated peers together hold at most 26/32 of the limit. The rest
 // remains for the ledger, the voting state, the links of members and the files being stored.
 package descriptors
 

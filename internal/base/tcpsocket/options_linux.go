@@ -2,6 +2,7 @@ package tcpsocket
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"time"
 
@@ -61,4 +62,15 @@ func ReadSegmentSize(connection net.Conn) int {
 	}
 	// The peer's first window limits Snd_mss to 32 KiB, and a jumbo frame interface overstates Advmss.
 	return int(min(info.Advmss, 2*info.Snd_mss))
+}
+
+// ReadPeerState returns PeerReset once the socket is closed.
+func (s *Socket) ReadPeerState() PeerState {
+	switch info, err := s.readInfo(); {
+	case errors.Is(err, net.ErrClosed), err == nil && info.State == unix.BPF_TCP_CLOSE:
+		return PeerReset
+	case err == nil && info.State == unix.BPF_TCP_CLOSE_WAIT:
+		return PeerFinished
+	}
+	return PeerOpen
 }

@@ -22,6 +22,16 @@ type Progress struct {
 	ReceiverLimited time.Duration
 }
 
+// PeerState is what the kernel knows of the other end of a connection.
+type PeerState int
+
+// PeerFinished has sent FIN. It has closed the connection or only its sending side, which the next write tells apart.
+const (
+	PeerOpen PeerState = iota
+	PeerFinished
+	PeerReset
+)
+
 // New returns nil if connection is not a TCP socket, or the system is not Linux.
 func New(connection net.Conn) *Socket {
 	tcp, ok := connection.(*net.TCPConn)

@@ -23,6 +23,9 @@ func (*Socket) SetCongestionControl(string) error { return errors.ErrUnsupported
 // ReadProgress is unreachable too.
 func (*Socket) ReadProgress() (Progress, error) { return Progress{}, errors.ErrUnsupported }
 
+// ReadPeerState is unreachable too.
+func (*Socket) ReadPeerState() PeerState { return PeerOpen }
+
 // ReadSegmentSize returns 0, which means unknown.
 func ReadSegmentSize(net.Conn) int { return 0 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -27,21 +26,16 @@ type Tree struct {
 type FileOrder struct {
 	source Source
 	mutex  sync.Mutex
-	// listed is keyed by path, and last is its newest entry.
-	listed *simplelru.LRU[string, *listedFile]
-	last   *listedFile
-	trees  *simplelru.LRU[Tree, struct{}]
-}
-
-type listedFile struct {
-	file model.File
-	next atomic.Pointer[listedFile]
+	// listed is a ring of the last maxListedCount of listedCount files. positions has the newest position of each of their paths.
+	listed      []model.File
+	listedCount int64
+	positions   map[string]int64
+	trees       *simplelru.LRU[Tree, struct{}]
 }
 
 func newFileOrder(source Source) *FileOrder {
-	listed, _ := simplelru.NewLRU[string, *listedFile](maxListedCount, nil) // It fails only for a size below 1.
-	trees, _ := simplelru.NewLRU[Tree, struct{}](maxTreeCount, nil)
-	return &FileOrder{source: source, trees: trees, listed: listed, last: new(listedFile)}
+	trees, _ := simplelru.NewLRU[Tree, struct{}](maxTreeCount, nil) // It fails only for a size below 1.
+	return &FileOrder{source: source, trees: trees, positions: map[string]int64{}}
 }
 
 // RecordTree takes a tree that a reader has opened or listed. Read-ahead in it uses its epoch, and stops at its end.
@@ -53,19 +47,36 @@ func (o *FileOrder) RecordTree(tree Tree) {
 
 // RecordListed takes the next file of a listing of one directory.
 func (o *FileOrder) RecordListed(file model.File) {
-	added := &listedFile{file: file}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.listed.Add(file.Path, added)
-	o.last.next.Store(added)
-	o.last = added
+	if len(o.listed) < maxListedCount {
+		o.listed = append(o.listed, file)
+	} else {
+		oldest := &o.listed[o.listedCount%maxListedCount]
+		if o.positions[oldest.Path] == o.listedCount-maxListedCount {
+			delete(o.positions, oldest.Path)
+		}
+		*oldest = file
+	}
+	o.positions[file.Path] = o.listedCount
+	o.listedCount++
+}
+
+// getListed returns the file at position if isListed. isDropped means that later listings have replaced it.
+func (o *FileOrder) getListed(position int64) (file model.File, isListed, isDropped bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if isDropped = position < o.listedCount-maxListedCount; isDropped || position >= o.listedCount {
+		return file, false, isDropped
+	}
+	return o.listed[position%maxListedCount], true, false
 }
 
 // visitFilesAfter ends when visit reports false, or after a failure. After the last listed file it calls wait, for further listings.
 func (o *FileOrder) visitFilesAfter(ctx context.Context, first model.File, visit func(model.File) bool, wait func() bool) {
 	found := Tree{Epoch: max(first.SupersededEpoch, 1) - 1}
 	o.mutex.Lock()
-	current, isListed := o.listed.Peek(first.Path)
+	position, isListed := o.positions[first.Path]
 	for _, tree := range o.trees.Keys() { // The newest is the last.
 		epoch := cmp.Or(tree.Epoch, manifest.NewestEpoch)
 		isLive := first.AddedEpoch <= epoch && (first.SupersededEpoch == 0 || epoch < first.SupersededEpoch)
@@ -74,14 +85,18 @@ func (o *FileOrder) visitFilesAfter(ctx context.Context, first model.File, visit
 		}
 	}
 	o.mutex.Unlock()
-	if !isListed {
-		o.source.ListAfter(ctx, found, first.Path, visit)
-	}
-	for isRunning := isListed; isRunning; {
-		if next := current.next.Load(); next == nil {
-			isRunning = wait()
-		} else {
-			current, isRunning = next, visit(next.file)
+	lastPath := first.Path
+	for isListed {
+		switch next, isFound, isDropped := o.getListed(position + 1); {
+		case isDropped:
+			isListed = false
+		case isFound:
+			if position, lastPath = position+1, next.Path; !visit(next) {
+				return
+			}
+		case !wait():
+			return
 		}
 	}
+	o.source.ListAfter(ctx, found, lastPath, visit)
 }

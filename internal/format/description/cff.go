@@ -71,6 +71,14 @@ func checkKeys(node *yaml.Node) error {
 	return nil
 }
 
+// countItems returns the length of a sequence, and 0 for any other node.
+func countItems(node *yaml.Node) int {
+	if node = cmp.Or(node.Alias, node); node.Kind != yaml.SequenceNode {
+		return 0
+	}
+	return len(node.Content)
+}
+
 func parseCitation(text []byte) (Description, error) {
 	var file citationFile
 	var root yaml.Node
@@ -79,6 +87,14 @@ func parseCitation(text []byte) (Description, error) {
 		err = checkKeys(&root)
 	}
 	if err == nil {
+		var lists struct{ Authors, License, Keywords, Identifiers yaml.Node }
+		_ = root.Decode(&lists) // The next Decode reports the same error.
+		if err := checkItemCount(countItems(&lists.Authors) + countItems(&lists.License) + countItems(&lists.Keywords)); err != nil {
+			return Description{}, err
+		}
+		if count := countItems(&lists.Identifiers); count > maxItemCount {
+			return Description{}, fmt.Errorf("it has %d identifiers, and the limit is %d", count, maxItemCount)
+		}
 		err = root.Decode(&file)
 	}
 	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {

@@ -74,7 +74,30 @@ func describeJSONError(text []byte, err error) error {
 	return err
 }
 
+// dataCiteLists counts the items of a dataCiteFile, and takes no memory for them.
+type dataCiteLists struct {
+	Data                           *struct{ Attributes dataCiteLists }
+	Creators, Subjects, RightsList []skippedValue
+}
+
+type skippedValue struct{}
+
+func (*skippedValue) UnmarshalJSON([]byte) error { return nil }
+
+func (l *dataCiteLists) countItems() int {
+	count := len(l.Creators) + len(l.Subjects) + len(l.RightsList)
+	if l.Data != nil {
+		count = max(count, l.Data.Attributes.countItems())
+	}
+	return count
+}
+
 func parseDataCite(text []byte) (Description, error) {
+	var lists dataCiteLists
+	_ = json.Unmarshal(text, &lists) // The next Unmarshal reports the same error.
+	if err := checkItemCount(lists.countItems()); err != nil {
+		return Description{}, err
+	}
 	var file dataCiteFile
 	err := describeJSONError(text, json.Unmarshal(text, &file))
 	if file.Data != nil {

@@ -88,8 +88,8 @@ func Parse(name string, data []byte) (parsed Description, err error) {
 	} else {
 		parsed, err = parseDataCite(text)
 	}
-	if itemCount := len(parsed.Authors) + len(parsed.Licenses) + len(parsed.Keywords); itemCount > maxItemCount {
-		return Description{}, fmt.Errorf("it has %d authors, licences and keywords, and the limit is %d", itemCount, maxItemCount)
+	if err := checkItemCount(len(parsed.Authors) + len(parsed.Licenses) + len(parsed.Keywords)); err != nil {
+		return Description{}, err
 	}
 	if byteCount := parsed.measureText(); byteCount > MaxBytes {
 		return Description{}, fmt.Errorf("its fields have %d bytes, and the limit is %d", byteCount, MaxBytes)
@@ -102,6 +102,14 @@ func Parse(name string, data []byte) (parsed Description, err error) {
 		err = fmt.Errorf("%w; line %d has a no-break space, which does not count as a space", err, 1+bytes.Count(before, []byte("\n")))
 	}
 	return parsed, err
+}
+
+// checkItemCount is also called before the items are decoded, since each then takes over 100 bytes.
+func checkItemCount(itemCount int) error {
+	if itemCount > maxItemCount {
+		return fmt.Errorf("it has %d authors, licences and keywords, and the limit is %d", itemCount, maxItemCount)
+	}
+	return nil
 }
 
 const maxProblemCount = 5

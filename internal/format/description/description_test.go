@@ -2,6 +2,7 @@ package description
 
 import (
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -126,4 +127,21 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestTooManyItemsAreRefusedBeforeTheyAreDecoded(t *testing.T) {
+	const itemCount = 100_000
+	for name, text := range map[string]string{
+		CitationName: "authors: [" + strings.Repeat("0,", itemCount) + "0]",
+		DataCiteName: `{"data":{"attributes":{"creators":[` + strings.Repeat("{},", itemCount) + "{}]}}}",
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Parse(name, []byte(text))
+		runtime.ReadMemStats(&after)
+		// The YAML tree alone takes about 200 bytes for each item.
+		if actual := (after.TotalAlloc - before.TotalAlloc) / itemCount; err == nil || !strings.Contains(err.Error(), "the limit is 20000") || actual > 400 {
+			t.Errorf("Parse(%s) allocated %d bytes for each item and returned %.200v, expected at most 400 and the limit", name, actual, err)
+		}
+	}
 }

@@ -19,7 +19,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
@@ -30,6 +29,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
@@ -37,7 +37,8 @@ import (
 const (
 	// maxLargeRequestCount bounds the requests with large answers that are computed at once.
 	maxLargeRequestCount = 4
-	largeRequestTimeout  = 2 * time.Second
+	// largeRequestTimeout bounds the wait for a slot. It is short, because a client has other servers.
+	largeRequestTimeout = 2 * time.Second
 	// maxSmallChainBytes is the size of transitions above which a query is a large request.
 	maxSmallChainBytes = 64 << 10
 	// unknownRoutePattern matches the requests under /v1/ that no route does.
@@ -101,7 +102,7 @@ type Handler struct {
 	hints         *hintTables
 	config        Config
 	mux           *http.ServeMux
-	largeRequests *semaphore.Weighted
+	largeRequests *workqueue.Queue
 	requests      *prometheus.CounterVec
 }
 
@@ -111,7 +112,8 @@ func New(config Config) *Handler {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	config.MaxChainBytes = cmp.Or(config.MaxChainBytes, certificate.MaxChainPartBytes)
-	h := &Handler{config: config, hints: newHintTables(), mux: http.NewServeMux(), largeRequests: semaphore.NewWeighted(maxLargeRequestCount)}
+	h := &Handler{config: config, hints: newHintTables(), mux: http.NewServeMux()}
+	h.largeRequests = workqueue.New(workqueue.Config{Name: "large answers", SlotCount: maxLargeRequestCount, MaxWait: largeRequestTimeout})
 	h.requests = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "mirrormesh_api_requests_total", Help: "Metadata requests, by route and HTTP status.",
 	}, []string{"route", "status"})
@@ -189,6 +191,9 @@ func (h *Handler) classifyError(pattern string, err error) (int, string) {
 	} else if ok {
 		return known.status, publicerror.Describe(known.error, h.config.Logger)
 	}
+	if errors.Is(err, workqueue.ErrBusy) {
+		return http.StatusServiceUnavailable, err.Error()
+	}
 	if errors.Is(err, ledger.ErrClosed) || errors.Is(err, context.Canceled) {
 		return http.StatusServiceUnavailable, "the server is stopping"
 	}
@@ -247,21 +252,13 @@ func (h *Handler) writeResponse(writer http.ResponseWriter, pattern string, stat
 
 func (h *Handler) limitConcurrency(serve endpoint) endpoint {
 	return func(request *http.Request) (any, error) {
-		if err := h.acquireLargeRequest(request.Context()); err != nil {
+		slot, err := h.largeRequests.Acquire(request.Context())
+		if err != nil {
 			return nil, err
 		}
-		defer h.largeRequests.Release(1)
+		defer slot.Release()
 		return serve(request)
 	}
-}
-
-func (h *Handler) acquireLargeRequest(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, largeRequestTimeout)
-	defer cancel()
-	if h.largeRequests.Acquire(ctx, 1) != nil {
-		return newStatusError(http.StatusServiceUnavailable, "busy: %d large requests are in progress", maxLargeRequestCount)
-	}
-	return nil
 }
 
 func readBody(request *http.Request, maxBytes int64) ([]byte, error) {

@@ -48,10 +48,11 @@ func (h *Handler) buildAnswer(request *http.Request, encodedQuery []byte) (*prot
 	}
 	isLarge := query.Scan != nil || (query.Rows != nil && query.Rows.Limit > 1) || len(query.Paths) > 1 || query.WithHolderMap || query.WithDirectory || query.WithMembership
 	if isLarge {
-		if err := h.acquireLargeRequest(ctx); err != nil {
+		slot, err := h.largeRequests.Acquire(ctx)
+		if err != nil {
 			return nil, err
 		}
-		defer h.largeRequests.Release(1)
+		defer slot.Release()
 	}
 	location, state, err := h.locateDigest(ctx, query.Digest)
 	if err != nil {
@@ -131,10 +132,11 @@ func (h *Handler) buildChain(ctx context.Context, state *ledger.State, afterEpoc
 		if err != nil || chain.Latest.Header.Epoch == state.Header.Epoch {
 			return chain, err
 		}
-		if err := h.acquireLargeRequest(ctx); err != nil {
+		slot, err := h.largeRequests.Acquire(ctx)
+		if err != nil {
 			return certificate.Chain{}, err
 		}
-		defer h.largeRequests.Release(1)
+		defer slot.Release()
 	}
 	return h.config.Ledger.ChainTo(state, afterEpoch, h.config.MaxChainBytes)
 }

@@ -149,10 +149,11 @@ func (h *Handler) submitEvidence(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := h.acquireLargeRequest(request.Context()); err != nil {
+	slot, err := h.largeRequests.Acquire(request.Context())
+	if err != nil {
 		return nil, err
 	}
-	defer h.largeRequests.Release(1)
+	defer slot.Release()
 	var finding evidence.Finding
 	submitted, err := evidence.ParseFile(body)
 	if err == nil {

@@ -31,10 +31,11 @@ func (h *Handler) findVersions(request *http.Request) (any, error) {
 	if epoch := h.config.Ledger.Current().Header.Epoch; epoch < query.MinEpoch {
 		return nil, newStatusError(http.StatusServiceUnavailable, "this server's epoch=%d is behind the client's epoch=%d", epoch, query.MinEpoch)
 	}
-	if err := h.acquireLargeRequest(request.Context()); err != nil {
+	slot, err := h.largeRequests.Acquire(request.Context())
+	if err != nil {
 		return nil, err
 	}
-	defer h.largeRequests.Release(1)
+	defer slot.Release()
 	locations := []protocol.Location{}
 	for _, id := range query.IDs {
 		scannedCount, maxLocationCount := 0, len(locations)+limit

@@ -79,7 +79,7 @@ func (d *dashboard) buildChanges(current *page, query url.Values) error {
 		err = listPage(time.Now())
 	} else { // A later page reads the changes of all pages before it.
 		scanner.tree = d.getUncachedTree()
-		err = d.scans.runScan(listPage)
+		err = d.runScan(listPage)
 	}
 	for index, row := range data.Rows {
 		data.Rows[index].Epoch = d.dateEpoch(row.Epoch.Number)

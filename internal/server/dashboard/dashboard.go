@@ -18,8 +18,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
@@ -29,6 +27,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 // maxRenderCount bounds concurrent renders, so that page views cannot starve reads and audits.
@@ -85,10 +84,9 @@ type page struct {
 }
 
 type dashboard struct {
-	config Config
-	base   string
-	slots  chan struct{}
-	scans  scanBudget
+	config         Config
+	base           string
+	renders, scans *workqueue.Queue
 }
 
 // Register adds the dashboard's routes to routes: "/", "/archive.json" and those under "/dashboard/".
@@ -98,8 +96,8 @@ func Register(routes *http.ServeMux, config Config) error {
 		return err
 	}
 	d := &dashboard{
-		config: config, base: publicURL.EscapedPath(), slots: make(chan struct{}, maxRenderCount),
-		scans: scanBudget{limiter: rate.NewLimiter(scanMillisPerSecond, scanBurstMillis)},
+		config: config, base: publicURL.EscapedPath(),
+		renders: workqueue.New(workqueue.Config{Name: "dashboard pages", SlotCount: maxRenderCount}), scans: newScanQueue(),
 	}
 	routes.Handle("GET /{$}", d.handlePage(d.buildOverview))
 	for _, pattern := range []string{"GET /dashboard", "GET /dashboard/{$}"} {
@@ -173,13 +171,12 @@ func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler
 
 // respond holds a slot only while it renders, so a slow reader does not keep one.
 func (d *dashboard) respond(writer http.ResponseWriter, request *http.Request, contentType string, render func() (int, []byte, error)) {
-	select {
-	case d.slots <- struct{}{}:
-	case <-request.Context().Done():
-		return
-	}
-	statusCode, body, err := render()
-	<-d.slots
+	var statusCode int
+	var body []byte
+	err := d.renders.Run(request.Context(), func() (err error) {
+		statusCode, body, err = render()
+		return err
+	})
 	if err != nil {
 		http.Error(writer, publicerror.Describe(err, d.config.Logger), http.StatusServiceUnavailable)
 		return

@@ -101,7 +101,7 @@ func (d *dashboard) buildRisk(current *page, query url.Values) error {
 	list, err := d.listFilesAtRisk(current, current.Status.Repair, (pages.Number-1)*riskPageSize, riskPageSize)
 	pages.setItemCount(current.Status.Repair.AtRiskFileCount, riskPageSize)
 	if err == nil && len(list.Rows) > 0 {
-		err = d.scans.runScan(func(start time.Time) error {
+		err = d.runScan(func(start time.Time) error {
 			return list.addDuplicates(d.getUncachedTree(), query.Get("from"), start.Add(maxDuplicateScanDuration))
 		})
 	}

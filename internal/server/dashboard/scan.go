@@ -1,29 +1,24 @@
 package dashboard
 
 import (
+	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 const (
 	maxScanDuration = 5 * time.Second
-	// All scans together get scanMillisPerSecond, a tenth of a core, after a burst.
-	scanMillisPerSecond = 100
-	scanBurstMillis     = 30_000
+	scanCoreShare   = 0.1
 )
 
-// scanBudget limits the pages that may read the whole manifest.
-type scanBudget struct {
-	// mutex lets one scan run at a time, so that other pages keep their render slots.
-	mutex   sync.Mutex
-	limiter *rate.Limiter
+// newScanQueue limits the pages that may read the whole manifest. None waits, so that other pages keep their render slots.
+func newScanQueue() *workqueue.Queue {
+	return workqueue.New(workqueue.Config{Name: "scans", SlotCount: 1, CoreShare: scanCoreShare, MaxWait: workqueue.NoWait})
 }
 
 func (d *dashboard) getUncachedTree() manifest.Tree {
@@ -32,17 +27,11 @@ func (d *dashboard) getUncachedTree() manifest.Tree {
 
 var errBusy = pageError{errors.New("this mirror is busy with other scans; try again in a few seconds, or on another mirror"), http.StatusServiceUnavailable}
 
-// runScan charges scan to the budget. It returns errBusy if it does not call scan.
-func (b *scanBudget) runScan(scan func(start time.Time) error) error {
-	if !b.mutex.TryLock() {
+// runScan returns errBusy if it does not call scan.
+func (d *dashboard) runScan(scan func(start time.Time) error) error {
+	err := d.scans.Run(context.Background(), func() error { return scan(time.Now()) })
+	if errors.Is(err, workqueue.ErrBusy) {
 		return errBusy
 	}
-	defer b.mutex.Unlock()
-	if b.limiter.Tokens() <= 0 {
-		return errBusy
-	}
-	start := time.Now()
-	err := scan(start)
-	b.limiter.ReserveN(time.Now(), int(min(time.Since(start).Milliseconds(), scanBurstMillis)))
 	return err
 }

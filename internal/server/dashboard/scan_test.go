@@ -1,33 +1,34 @@
 package dashboard
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 func TestScanIsRefusedWhileAnotherRunsOrTheBudgetIsSpent(t *testing.T) {
-	limited := scanBudget{limiter: rate.NewLimiter(0.001, scanBurstMillis)}
-	checkRefusal := func(expected bool) {
-		t.Helper()
-		if err := limited.runScan(func(time.Time) error { return nil }); (err != nil) != expected {
-			t.Errorf("runScan = %v, expected a refusal: %v", err, expected)
+	synctest.Test(t, func(t *testing.T) {
+		d := &dashboard{scans: newScanQueue()}
+		checkRefusal := func(expected bool) {
+			t.Helper()
+			if err := d.runScan(func(time.Time) error { return nil }); errors.Is(err, errBusy) != expected {
+				t.Errorf("runScan = %v, expected a refusal: %v", err, expected)
+			}
 		}
-	}
-	limited.mutex.Lock()
-	checkRefusal(true)
-	limited.mutex.Unlock()
-	checkRefusal(false)
-	for range 2 {
-		limited.limiter.ReserveN(time.Now(), scanBurstMillis)
-	}
-	checkRefusal(true)
+		_ = d.runScan(func(time.Time) error { checkRefusal(true); return nil })
+		checkRefusal(false)
+		for range 2 {
+			_ = d.runScan(func(time.Time) error { time.Sleep(workqueue.BurstDuration); return nil })
+		}
+		checkRefusal(true)
+	})
 }
 
 // BenchmarkLargeManifest lists the latest changes of 2 million entries on disk.

@@ -11,13 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -90,7 +89,7 @@ func BenchmarkLargeArchive(b *testing.B) {
 			timeFirstRequests("after a restart", route)
 		}
 	}
-	f.site.searches.budget.SetLimit(rate.Inf)
+	f.site.searches = workqueue.New(workqueue.Config{SlotCount: 1})
 	for _, request := range [][2]string{
 		{"page", "/datasets/Projects/survey-5000"}, {"page-of-a-million-files", "/datasets/Projects/survey-0000"}, {"old-version", "/datasets/Projects/survey-0000?epoch=50"},
 		{"list", "/datasets"}, {"sitemap", "/sitemap.xml"}, {"absent-word", "salinity"}, {"author", "author7777"}, {"common-words", "word0 word1"}, {"digits", "987654"},

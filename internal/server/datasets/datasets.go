@@ -19,9 +19,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -29,6 +26,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 const (
@@ -71,19 +69,23 @@ type Config struct {
 
 // Site is safe for concurrent use.
 type Site struct {
-	config   Config
-	index    *search.Index
-	pages    *semaphore.Weighted
-	searches searchQueue
+	config Config
+	index  *search.Index
+	// renders has one slot, since a description can take 100 times its size until its page is complete.
+	pages, renders, searches *workqueue.Queue
 }
 
 // Register adds the routes of a Site, which needs [Site.Run] and [webpage.RegisterAssets].
 func Register(routes *http.ServeMux, config Config) *Site {
-	s := &Site{config: config, index: search.New(config.History, config.Reader, config.IndexDirectory), pages: semaphore.NewWeighted(maxPageCount), searches: searchQueue{
-		slots: semaphore.NewWeighted(1), budget: rate.NewLimiter(searchMillisPerSecond, searchBurstMillis),
-	}}
+	searchShare := searchCoreShare
 	if config.IsStableAddress {
-		s.searches.budget.SetLimit(stableMillisPerSecond)
+		searchShare = stableCoreShare
+	}
+	s := &Site{
+		config: config, index: search.New(config.History, config.Reader, config.IndexDirectory),
+		pages:    workqueue.New(workqueue.Config{Name: "data set pages", SlotCount: maxPageCount}),
+		renders:  workqueue.New(workqueue.Config{Name: "data set pages", SlotCount: 1}),
+		searches: workqueue.New(workqueue.Config{Name: "searches", SlotCount: 1, CoreShare: searchShare}),
 	}
 	for _, route := range []string{"/datasets", "/search", "/dashboard/search"} {
 		routes.Handle("GET "+route, s.handlePage(s.buildSearch))
@@ -134,6 +136,16 @@ type page struct {
 	downloadURL string
 	// xml, if set, is sent in place of a template.
 	xml []byte
+	// slots are held until the page has been rendered, since they bound the memory of Data.
+	slots []*workqueue.Slot
+}
+
+// holdSlot adds the result of an Acquire to p.slots, and returns its error.
+func (p *page) holdSlot(slot *workqueue.Slot, err error) error {
+	if err == nil {
+		p.slots = append(p.slots, slot)
+	}
+	return err
 }
 
 // Reloads reports whether the browser should request the page again.
@@ -141,52 +153,58 @@ func (p *page) Reloads() bool { return p.status == http.StatusServiceUnavailable
 
 func (s *Site) handlePage(build func(context.Context, *page) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
-		defer cancel()
-		current := &page{
-			Archive: s.config.ArchiveName, IsMirror: s.config.PublicURL != "", request: request, query: request.URL.Query(), status: http.StatusOK,
-			Base: cmp.Or(strings.Repeat("../", strings.Count(request.URL.EscapedPath(), "/")-1), "./"),
-		}
-		if current.DownloadBase = current.Base; s.config.FindDownloadURL != nil {
-			switch current.downloadURL = s.config.FindDownloadURL(); current.downloadURL {
-			case s.config.PublicURL:
-			case "":
-				current.DownloadBase = ""
-			default:
-				current.DownloadBase = current.downloadURL + "/"
-			}
-		}
-		if s.config.ListWarnings != nil {
-			current.Notices = s.config.ListWarnings()
-		}
-		var err error
-		if current.Epoch, current.IsConfirmed, err = s.config.Catalog.ConfirmEpoch(ctx); err == nil {
-			if !current.IsConfirmed {
-				writer.Header().Set(protocol.UnconfirmedHeader, "1")
-				current.Notices = append(current.Notices, fmt.Sprintf("This server cannot confirm that epoch %d is the newest, so this page may be out of date.", current.Epoch))
-			}
-			err = build(ctx, current)
-		}
-		if request.Context().Err() != nil {
-			return
-		}
-		if err != nil {
-			current.status, current.Data = describeError(err, s.config.Logger)
-			current.Template, current.Title = "error", http.StatusText(current.status)
-		} else if current.xml != nil {
-			webpage.Write(writer, current.status, "application/xml; charset=utf-8", current.xml)
-			return
-		}
-		var body bytes.Buffer
-		if err := getTemplates().ExecuteTemplate(&body, current.Template, current); err != nil {
-			http.Error(writer, publicerror.Describe(err, s.config.Logger), http.StatusInternalServerError)
-			return
-		}
-		if current.Reloads() {
-			writer.Header().Set("Retry-After", "10")
-		}
-		webpage.Write(writer, current.status, webpage.HTMLType, body.Bytes())
+		status, contentType, body := s.renderPage(writer.Header(), request, build)
+		webpage.Write(writer, status, contentType, body)
 	})
+}
+
+// renderPage holds no slot once it returns, so a slow reader keeps only the body.
+func (s *Site) renderPage(header http.Header, request *http.Request, build func(context.Context, *page) error) (status int, contentType string, _ []byte) {
+	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+	defer cancel()
+	current := &page{
+		Archive: s.config.ArchiveName, IsMirror: s.config.PublicURL != "", request: request, query: request.URL.Query(), status: http.StatusOK,
+		Base: cmp.Or(strings.Repeat("../", strings.Count(request.URL.EscapedPath(), "/")-1), "./"),
+	}
+	defer func() {
+		for _, slot := range current.slots {
+			slot.Release()
+		}
+	}()
+	if current.DownloadBase = current.Base; s.config.FindDownloadURL != nil {
+		switch current.downloadURL = s.config.FindDownloadURL(); current.downloadURL {
+		case s.config.PublicURL:
+		case "":
+			current.DownloadBase = ""
+		default:
+			current.DownloadBase = current.downloadURL + "/"
+		}
+	}
+	if s.config.ListWarnings != nil {
+		current.Notices = s.config.ListWarnings()
+	}
+	var err error
+	if current.Epoch, current.IsConfirmed, err = s.config.Catalog.ConfirmEpoch(ctx); err == nil {
+		if !current.IsConfirmed {
+			header.Set(protocol.UnconfirmedHeader, "1")
+			current.Notices = append(current.Notices, fmt.Sprintf("This server cannot confirm that epoch %d is the newest, so this page may be out of date.", current.Epoch))
+		}
+		err = build(ctx, current)
+	}
+	if err != nil {
+		current.status, current.Data = describeError(err, s.config.Logger)
+		current.Template, current.Title = "error", http.StatusText(current.status)
+	} else if current.xml != nil {
+		return current.status, "application/xml; charset=utf-8", current.xml
+	}
+	var body bytes.Buffer
+	if err := getTemplates().ExecuteTemplate(&body, current.Template, current); err != nil {
+		return http.StatusInternalServerError, "text/plain; charset=utf-8", []byte(publicerror.Describe(err, s.config.Logger) + "\n")
+	}
+	if current.Reloads() {
+		header.Set("Retry-After", "10")
+	}
+	return current.status, webpage.HTMLType, body.Bytes()
 }
 
 func describeError(err error, logger *slog.Logger) (status int, message string) {

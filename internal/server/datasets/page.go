@@ -63,15 +63,15 @@ func (s *Site) buildDataSet(ctx context.Context, current *page) error {
 	if err := manifest.ValidatePath(data.Directory); err != nil && data.Directory != "" {
 		return httpserver.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
-	if err := s.pages.Acquire(ctx, 1); err != nil {
+	if err := current.holdSlot(s.pages.Acquire(ctx)); err != nil {
 		return err
 	}
 	sources, err := s.findSources(ctx, current, data)
 	if err == nil {
 		err = s.completeDataSet(ctx, current, data, sources)
 	}
-	s.pages.Release(1)
 	if errors.Is(err, lookup.ErrNotFound) && data.Directory == "" && !data.IsPinned {
+		current.slots[0].Release()
 		return s.buildSearch(ctx, current)
 	}
 	return err
@@ -168,6 +168,9 @@ func (s *Site) completeDataSet(ctx context.Context, current *page, data *dataSet
 	}
 	if data.FileCount == 0 {
 		return fmt.Errorf("directory=%q: %w in epoch=%d", data.Directory, lookup.ErrNotFound, data.Epoch)
+	}
+	if err := current.holdSlot(s.renders.Acquire(ctx)); err != nil {
+		return err
 	}
 	if current.DownloadBase != "" {
 		data.FilesLink = fmt.Sprintf("%sepochs/%d/files/%s", current.DownloadBase, data.Epoch, httpwire.EscapePath(manifest.FormatPrefix(data.Directory)))

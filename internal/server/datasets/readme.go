@@ -52,14 +52,15 @@ func renderReadme(name, content, filesLink string) template.HTML {
 }
 
 // isCheapToParse bounds the parser's quadratic costs: each link may scan the rest of its line, a table pads each row,
-// each line visits every open list, and each emphasis mark or bracket may visit the earlier ones of its paragraph.
+// each line and each marker visits every open list, and each emphasis mark or bracket may visit the earlier ones of its paragraph.
 func isCheapToParse(content string) bool {
 	const maxScannedBytes, maxCellCount, maxListVisitCount, maxMarkVisitCount = 8 << 20, 100_000, 1_000_000, 8_000_000
-	var scannedBytes, columnCount, lineCount, depth, markCount, markVisitCount int
+	var scannedBytes, columnCount, lineCount, depth, markerVisitCount, markCount, markVisitCount int
 	for line := range strings.Lines(content) {
 		scannedBytes += strings.Count(line, "](") * len(line)
 		columnCount, lineCount = max(columnCount, strings.Count(line, "|")), lineCount+1
-		depth = max(depth, len(line)-len(strings.TrimLeft(line, " \t>-+*.)0123456789")))
+		prefix := line[:len(line)-len(strings.TrimLeft(line, " \t>-+*.)0123456789"))]
+		depth, markerVisitCount = max(depth, len(prefix)), markerVisitCount+countMarkers(prefix)*len(line)
 		if strings.Trim(line, " \t\r\n") == "" {
 			markCount = 0
 		}
@@ -69,7 +70,19 @@ func isCheapToParse(content string) bool {
 			}
 		}
 	}
-	return scannedBytes <= maxScannedBytes && columnCount*lineCount <= maxCellCount && depth*lineCount <= maxListVisitCount && markVisitCount <= maxMarkVisitCount
+	return scannedBytes <= maxScannedBytes && columnCount*lineCount <= maxCellCount && depth*lineCount+markerVisitCount <= maxListVisitCount && markVisitCount <= maxMarkVisitCount
+}
+
+// countMarkers returns how many lists and quotations prefix can open, beyond the few of an ordinary line.
+func countMarkers(prefix string) int {
+	const ordinaryCount = 8
+	count := strings.Count(prefix, ">")
+	for field := range strings.FieldsSeq(prefix) {
+		if strings.ContainsAny(field[len(field)-1:], "-+*.)") {
+			count++
+		}
+	}
+	return max(count-ordinaryCount, 0)
 }
 
 // maxRenderedBytes bounds a rendered README, in which each reference repeats its link.

@@ -10,9 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
@@ -24,31 +21,9 @@ const (
 	searchPageSize = 100
 	// One request scans paths for at most maxSearchDuration, and then links to the rest of the search.
 	maxSearchDuration = 5 * time.Second
-	// All searches together get searchMillisPerSecond, a tenth of a core, after a burst. The stable address sends few files, and gives them a core.
-	searchMillisPerSecond, stableMillisPerSecond = 100, 1000
-	searchBurstMillis                            = 30_000
+	// All searches together get searchCoreShare. The stable address sends few files, and gives them more.
+	searchCoreShare, stableCoreShare = 0.1, 1.0
 )
-
-// searchQueue makes searches wait, in the order of their arrival, for their share of the CPU.
-type searchQueue struct {
-	slots  *semaphore.Weighted
-	budget *rate.Limiter
-}
-
-// runInTurn charges the duration of scan, and the time on further cores that it returns.
-func (q searchQueue) runInTurn(ctx context.Context, scan func() time.Duration) error {
-	if err := q.slots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer q.slots.Release(1)
-	if q.budget.Wait(ctx) != nil {
-		return context.DeadlineExceeded
-	}
-	startedAt := time.Now()
-	extraTime := scan()
-	q.budget.ReserveN(time.Now(), int(min((time.Since(startedAt)+extraTime).Milliseconds(), searchBurstMillis)))
-	return nil
-}
 
 // hashMatch is a file that the search text names by hash.
 type hashMatch struct {
@@ -98,16 +73,18 @@ func (s *Site) buildSearch(ctx context.Context, current *page) error {
 		return err
 	}
 	s.index.WaitForDocuments(sourceContext, snapshot)
+	slot, err := s.searches.Acquire(ctx)
+	if current.holdSlot(slot, err) != nil {
+		return err
+	}
 	var found search.DataSetMatches
-	err = s.searches.runInTurn(ctx, func() time.Duration {
-		if from == "" {
-			found = snapshot.FindDataSets(query, data.Directory)
-		}
-		if data.Text != "" && skippedCount == 0 {
-			data.Paths = snapshot.FindPaths(query, data.Directory, from, searchPageSize, time.Now().Add(maxSearchDuration))
-		}
-		return data.Paths.ExtraTime
-	})
+	if from == "" {
+		found = snapshot.FindDataSets(query, data.Directory)
+	}
+	if data.Text != "" && skippedCount == 0 {
+		data.Paths = snapshot.FindPaths(query, data.Directory, from, searchPageSize, time.Now().Add(maxSearchDuration))
+	}
+	slot.ExtraTime = data.Paths.ExtraTime
 	data.DataSetCount, data.DataSets = len(found.Matches), found.Matches[min(int(skippedCount), len(found.Matches)):]
 	if len(data.DataSets) > searchPageSize {
 		data.DataSets, data.NextSkip = data.DataSets[:searchPageSize], int(skippedCount)+searchPageSize
@@ -118,7 +95,7 @@ func (s *Site) buildSearch(ctx context.Context, current *page) error {
 	if data.IsComplete = found.UnreadCount == 0 && current.IsConfirmed; !data.IsComplete && data.IsEmpty() {
 		current.status = http.StatusServiceUnavailable
 	}
-	return err
+	return nil
 }
 
 // findHash returns nil unless text is a hash of the archive, with or without its algorithm.

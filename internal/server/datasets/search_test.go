@@ -13,9 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
@@ -114,11 +111,15 @@ func TestLargeSitemapHasParts(t *testing.T) {
 
 func TestSearchWaitsForItsShareOfTheCPU(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, startedAt := searchQueue{semaphore.NewWeighted(1), rate.NewLimiter(searchMillisPerSecond, searchBurstMillis)}, time.Now()
+		queue, startedAt := Register(http.NewServeMux(), Config{}).searches, time.Now()
 		for range 100 {
-			if err := queue.runInTurn(t.Context(), func() time.Duration { time.Sleep(time.Second / 2); return time.Second / 2 }); err != nil {
+			slot, err := queue.Acquire(t.Context())
+			if err != nil {
 				t.Fatal(err)
 			}
+			time.Sleep(time.Second / 2)
+			slot.ExtraTime = time.Second / 2
+			slot.Release()
 		}
 		if actual := time.Since(startedAt); actual < 690*time.Second || actual > 700*time.Second {
 			t.Errorf("100 s of searches took %v, expected a tenth of a core after the first 30 s", actual)

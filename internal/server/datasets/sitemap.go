@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
@@ -30,14 +29,10 @@ func (s *Site) buildSitemap(ctx context.Context, current *page) error {
 		return err
 	}
 	ownURL := plain.EscapeXML(s.findOwnURL(current.request, address))
-	var parts [][]byte
-	err = s.searches.runInTurn(ctx, func() time.Duration {
-		parts = formatSitemapParts(ownURL, snapshot.FindDataSets(search.Query{}, "").Matches)
-		return 0
-	})
-	if err != nil {
+	if err := current.holdSlot(s.searches.Acquire(ctx)); err != nil {
 		return err
 	}
+	parts := formatSitemapParts(ownURL, snapshot.FindDataSets(search.Query{}, "").Matches)
 	root, entries := "urlset", parts[0]
 	switch number, _ := strconv.Atoi(current.query.Get("page")); {
 	case 1 <= number && number <= len(parts):

@@ -14,16 +14,15 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/appendlog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
-// Requests get about a tenth of a core: each costs the events of the whole log.
-const servedEventsPerSecond, servedEventBurst = 200_000, 2_000_000
+// Requests for the log get servedCoreShare. Each waits for at most queueTimeout, which is below the dashboard's timeout.
+const servedCoreShare, queueTimeout = 0.1, 2 * time.Second
 
 // RecorderConfig configures a [Recorder]. Every field is required.
 type RecorderConfig struct {
@@ -38,8 +37,8 @@ type RecorderConfig struct {
 
 // Recorder samples the state of the mesh. It is safe for concurrent use.
 type Recorder struct {
-	config  RecorderConfig
-	limiter *rate.Limiter
+	config   RecorderConfig
+	requests *workqueue.Queue
 	// Only Run uses these.
 	writer   appendlog.Writer
 	isLoaded bool
@@ -54,7 +53,8 @@ type Recorder struct {
 
 // NewRecorder returns a recorder, which does no I/O before [Recorder.Run].
 func NewRecorder(config RecorderConfig) *Recorder {
-	return &Recorder{config: config, limiter: rate.NewLimiter(servedEventsPerSecond, servedEventBurst), writer: appendlog.Writer{Path: config.Path}}
+	requests := workqueue.New(workqueue.Config{Name: "the event log", SlotCount: 1, CoreShare: servedCoreShare, MaxWait: queueTimeout})
+	return &Recorder{config: config, requests: requests, writer: appendlog.Writer{Path: config.Path}}
 }
 
 // Run records until ctx ends.
@@ -156,15 +156,19 @@ func (r *Recorder) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, "the parameter since must be a time in Unix milliseconds", http.StatusBadRequest)
 		return
 	}
-	log, err := r.getLog()
-	if err == nil && !r.limiter.AllowN(time.Now(), len(log.Events)) {
-		err = errors.New("busy: too many requests for the event log")
-	}
+	var encoded []byte
+	err = r.requests.Run(request.Context(), func() error {
+		log, err := r.getLog()
+		if err == nil {
+			log.Events = history.Trim(log.Events, sinceMilli)
+			encoded = log.Encode()
+		}
+		return err
+	})
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	log.Events = history.Trim(log.Events, sinceMilli)
 	writer.Header().Set("Content-Type", "application/cbor-seq")
-	_, _ = writer.Write(log.Encode()) // A failure means that the client has gone.
+	_, _ = writer.Write(encoded) // A failure means that the client has gone.
 }

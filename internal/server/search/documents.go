@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/description"
@@ -65,10 +67,11 @@ func shortenText(text string) string {
 	return text
 }
 
-func (d *document) load(ctx context.Context, reader Reader) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+// load holds the size of a description in parsedBytes while it parses it.
+func (d *document) load(ctx context.Context, reader Reader, parsedBytes *semaphore.Weighted) error {
+	readContext, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	data, err := ReadDocument(ctx, reader, d.file)
+	data, err := ReadDocument(readContext, reader, d.file)
 	if err != nil {
 		d.hasFailed.Store(true)
 		return err
@@ -77,6 +80,10 @@ func (d *document) load(ctx context.Context, reader Reader) error {
 		d.summary.Store(&summary{words: listDistinctWords(DecodeReadme(data))})
 		return nil
 	}
+	if err := parsedBytes.Acquire(ctx, int64(len(data))); err != nil {
+		return err
+	}
+	defer parsedBytes.Release(int64(len(data)))
 	parsed, _ := description.Parse(path.Base(d.file.Path), data) // The data set's page reports the error.
 	var authors []string
 	for _, author := range parsed.Authors {

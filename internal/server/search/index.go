@@ -16,10 +16,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/description"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
@@ -100,11 +102,13 @@ type Index struct {
 	current        atomic.Pointer[Snapshot]
 	requestedEpoch atomic.Uint64
 	updates, reads *job
+	// parsedBytes bounds the descriptions that are being parsed, which takes up to 150 times their size.
+	parsedBytes *semaphore.Weighted
 }
 
 // New returns an empty index, which needs [Index.Run]. directory, if set, has the files of a [Saver].
 func New(history lookup.History, reader Reader, directory string) *Index {
-	index := &Index{history: history, directory: directory, updates: newJob(), reads: newJob()}
+	index := &Index{history: history, directory: directory, updates: newJob(), reads: newJob(), parsedBytes: semaphore.NewWeighted(description.MaxBytes)}
 	index.current.Store(&Snapshot{reader: reader})
 	return index
 }
@@ -211,7 +215,7 @@ func (i *Index) readDocuments(ctx context.Context) error {
 		if ctx.Err() != nil {
 			break
 		}
-		reads.Go(func() error { return d.load(ctx, snapshot.reader) })
+		reads.Go(func() error { return d.load(ctx, snapshot.reader, i.parsedBytes) })
 	}
 	return reads.Wait()
 }

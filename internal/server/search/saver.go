@@ -163,7 +163,7 @@ func (s *Saver) saveSummaries(ctx context.Context, documents map[string]*documen
 				continue
 			} else if readCount++; readCount > maxSavedReadCount || failedCount == maxFailedReadCount || ctx.Err() != nil {
 				s.isComplete = false
-			} else if d.load(ctx, current.reader) != nil {
+			} else if d.load(ctx, current.reader, s.index.parsedBytes) != nil {
 				s.failedAt[d.file.Object.ID], failedCount = time.Now(), failedCount+1
 			}
 			if loaded := d.summary.Swap(nil); loaded != nil && !write(storedSummary{path, d.file.Object.ID, loaded.title, loaded.authors, loaded.words}) {

@@ -27,7 +27,7 @@ var (
 	// ErrUnavailable is wrapped by every failure of the cache itself, as opposed to that of a fetch.
 	// The holders may still have the bytes.
 	ErrUnavailable = errors.New("the piece is not available from the cache")
-	// ErrFull means that too many bytes are pinned to start another fetch.
+	// ErrFull means that too many bytes are pinned or queued to start another fetch.
 	ErrFull = fmt.Errorf("%w: too many pieces are in use", ErrUnavailable)
 )
 
@@ -41,6 +41,8 @@ type Config struct {
 	GetSpareBytes func() int64
 	// HasSpareInodes, if set, reports whether the volume has an inode for another piece. It may do I/O.
 	HasSpareInodes func() bool
+	// MayFetch, if set, reports whether another fetch may start. It must not block.
+	MayFetch func() bool
 	// HasProofs means that each fetch writes the piece's proof before its bytes.
 	HasProofs bool
 }
@@ -119,18 +121,9 @@ func (c *Cache) Contains(object content.Object, offset int64) bool {
 // is missing, fetch runs in the background and outlives the Reader. With a nil fetch, only a complete
 // piece is opened, or without [Config.HasProofs] one that is arriving. Every error wraps [ErrUnavailable].
 func (c *Cache) Open(object content.Object, offset int64, fetch FetchFunc) (*Reader, error) {
-	return c.openPiece(object, offset, fetch, demandShare)
-}
-
-// OpenAhead is Open for a piece that is not needed yet. It leaves room for those that are.
-func (c *Cache) OpenAhead(object content.Object, offset int64, fetch FetchFunc) (*Reader, error) {
-	return c.openPiece(object, offset, fetch, readAheadShare)
-}
-
-func (c *Cache) openPiece(object content.Object, offset int64, fetch FetchFunc, maxPinnedShare float64) (*Reader, error) {
 	// A damaged piece is removed by the first attempt and fetched again by the second.
 	for range 2 {
-		reader, err := c.createReader(object, offset, fetch, maxPinnedShare)
+		reader, err := c.createReader(object, offset, fetch, demandShare)
 		if err != nil {
 			return nil, err
 		}
@@ -140,6 +133,12 @@ func (c *Cache) openPiece(object content.Object, offset int64, fetch FetchFunc, 
 		reader.Close()
 	}
 	return nil, ErrUnavailable
+}
+
+// OpenAhead is Open for a piece that is not needed yet, and for [Reader.ReadVerified]. It leaves room for the
+// pieces that are needed, and holds no descriptor before the first read.
+func (c *Cache) OpenAhead(object content.Object, offset int64, fetch FetchFunc) (*Reader, error) {
+	return c.createReader(object, offset, fetch, readAheadShare)
 }
 
 func (c *Cache) createReader(object content.Object, offset int64, fetch FetchFunc, maxPinnedShare float64) (*Reader, error) {
@@ -156,7 +155,7 @@ func (c *Cache) createReader(object content.Object, offset int64, fetch FetchFun
 		return c.newReaderLocked(found), nil
 	}
 	created := c.newEntryLocked(key, object.Size)
-	if float64(c.pinnedBytes+created.costBytes) > maxPinnedShare*float64(limitBytes) {
+	if float64(c.pinnedBytes+created.costBytes) > maxPinnedShare*float64(limitBytes) || (c.config.MayFetch != nil && !c.config.MayFetch()) {
 		return nil, ErrFull
 	}
 	evicted := c.evictLocked(limitBytes - created.costBytes)

@@ -168,3 +168,15 @@ func TestConcurrentUseKeepsTheAccountsRight(t *testing.T) {
 		t.Errorf("pinnedBytes=%d evictableCount=%d fileCount=%d with entryCount=%d", c.pinnedBytes, len(c.evictable), len(listFiles(c)), len(c.entries))
 	}
 }
+
+func TestReadAheadHoldsNoDescriptor(t *testing.T) {
+	c, object := newTestCache(t, Config{CapacityBytes: 8 << 20}), newTestObject(0, PieceSize)
+	readObject(t, c, object)
+	reader, err := c.OpenAhead(object.Object, 0, object.fetchPiece)
+	require.NoError(t, err)
+	defer reader.Close()
+	if reader.file != nil {
+		t.Error("the file is open before the first read")
+	}
+	require.NoError(t, readPiece(t, reader, object))
+}

@@ -6,6 +6,8 @@ package inbound
 import (
 	"context"
 	"io"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -29,8 +31,10 @@ type Limiter struct {
 	bucket *rate.Limiter
 	// rangeBytes is the burst, a multiple of content.GroupSize.
 	rangeBytes int64
-	// downloads lets one download wait at a time, so that many of them cannot starve an upload.
-	downloads *semaphore.Weighted
+	// downloads lets one download of this lane wait at a time. steps lets one of all lanes do so, so that they cannot starve an upload.
+	downloads, steps *semaphore.Weighted
+	// queuedBytes is what the callers of Wait have yet to be granted.
+	queuedBytes atomic.Int64
 }
 
 // NewLimiter returns nil if bytesPerSecond is 0. Otherwise it must be at least [MinBytesPerSecond].
@@ -39,7 +43,24 @@ func NewLimiter(bytesPerSecond int64) *Limiter {
 		return nil
 	}
 	rangeBytes := min(bytesPerSecond/2, maxRangeBytes) / content.GroupSize * content.GroupSize
-	return &Limiter{rate.NewLimiter(rate.Limit(bytesPerSecond), int(rangeBytes)), rangeBytes, semaphore.NewWeighted(1)}
+	bucket := rate.NewLimiter(rate.Limit(bytesPerSecond), int(rangeBytes))
+	return &Limiter{bucket: bucket, rangeBytes: rangeBytes, downloads: semaphore.NewWeighted(1), steps: semaphore.NewWeighted(1)}
+}
+
+// NewLane returns a Limiter under the same cap whose downloads have a queue of their own. Busy lanes get equal shares.
+func (l *Limiter) NewLane() *Limiter {
+	if l == nil {
+		return nil
+	}
+	return &Limiter{bucket: l.bucket, rangeBytes: l.rangeBytes, downloads: semaphore.NewWeighted(1), steps: l.steps}
+}
+
+// PredictWait returns the least time for which the downloads of this lane delay a new one.
+func (l *Limiter) PredictWait() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return time.Duration(float64(l.queuedBytes.Load()) / float64(l.bucket.Limit()) * float64(time.Second))
 }
 
 // Wait returns when the caller may request byteCount bytes.
@@ -47,16 +68,29 @@ func (l *Limiter) Wait(ctx context.Context, byteCount int64) error {
 	if l == nil {
 		return nil
 	}
+	l.queuedBytes.Add(byteCount)
+	defer func() { l.queuedBytes.Add(-byteCount) }()
 	if err := l.downloads.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer l.downloads.Release(1)
-	for stepBytes := l.rangeBytes / stepsPerRange; byteCount > 0; byteCount -= stepBytes {
-		if err := l.bucket.WaitN(ctx, int(min(byteCount, stepBytes))); err != nil {
+	for byteCount > 0 {
+		stepBytes := min(byteCount, l.rangeBytes/stepsPerRange)
+		if err := l.waitForStep(ctx, stepBytes); err != nil {
 			return err
 		}
+		byteCount -= stepBytes
+		l.queuedBytes.Add(-stepBytes)
 	}
 	return nil
+}
+
+func (l *Limiter) waitForStep(ctx context.Context, byteCount int64) error {
+	if err := l.steps.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.steps.Release(1)
+	return l.bucket.WaitN(ctx, int(byteCount))
 }
 
 // ReadFunc is [download.Downloader.Read].

@@ -19,7 +19,8 @@ func TestDownloadsAndUploadsShareTheCap(t *testing.T) {
 		limiter, startTime := NewLimiter(bytesPerSecond), time.Now()
 		var requestedBytes atomic.Int64
 		var downloads sync.WaitGroup
-		for range downloadCount {
+		lanes := []*Limiter{limiter, limiter.NewLane()}
+		for index := range downloadCount {
 			var nextOffset int64
 			read := func(_ context.Context, request download.Request, _ io.Writer) (download.Result, error) {
 				actual, limit := requestedBytes.Add(request.Length), (time.Since(startTime).Seconds()+0.5)*bytesPerSecond
@@ -30,7 +31,7 @@ func TestDownloadsAndUploadsShareTheCap(t *testing.T) {
 				return download.Result{ByteCount: request.Length}, nil
 			}
 			downloads.Go(func() {
-				if byteCount, err := limiter.Download(t.Context(), read, download.Request{Length: size}, io.Discard); err != nil || byteCount != size {
+				if byteCount, err := lanes[index%len(lanes)].Download(t.Context(), read, download.Request{Length: size}, io.Discard); err != nil || byteCount != size {
 					t.Errorf("Download = %d, %v, expected %d", byteCount, err, size)
 				}
 			})

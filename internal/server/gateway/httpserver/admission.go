@@ -3,6 +3,7 @@ package httpserver
 import (
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/challenge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -12,8 +13,13 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
-// Admit returns a StatusError unless the link and the monthly cap have room for response.
+// Admit returns a StatusError unless the connection table, the link and the monthly cap have room for response.
 func (r *Request) Admit(response bandwidth.Response) (err error) {
+	if err := r.Socket.AdmitRequest(response.Class == pacing.Audit || response.Class == pacing.Reserved); err != nil {
+		r.paced.isRefused, r.isLast = true, true
+		r.AddHeader("Connection", "close")
+		return &StatusError{Status: http.StatusServiceUnavailable, Message: err.Error(), RetryAfter: time.Second}
+	}
 	if r.IsHead {
 		return nil
 	}

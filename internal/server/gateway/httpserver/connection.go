@@ -75,11 +75,11 @@ func (c *connection) serveRequests() (needsHandover bool) {
 			return true
 		}
 		c.unread = slices.Delete(c.unread, 0, headerLength)
-		c.request = Request{exchange: c, server: s, Context: c.server.running, IsHead: c.parsed.IsHead, Path: path, RawQuery: c.parsed.RawQuery, remoteAddress: c.socket.RemoteAddress, Socket: c.socket}
+		c.request = Request{exchange: c, server: s, Context: c.socket.Context(), IsHead: c.parsed.IsHead, Path: path, RawQuery: c.parsed.RawQuery, remoteAddress: c.socket.RemoteAddress, Socket: c.socket}
 		c.socket.MarkBusy()
 		c.beginResponse(time.Now(), c.request.IsHead)
 		c.request.dispatch(matched)
-		if !c.finishResponse() || c.server.draining.Err() != nil {
+		if !c.finishResponse() || c.request.isLast || c.server.draining.Err() != nil {
 			return false
 		}
 		c.socket.MarkIdle()

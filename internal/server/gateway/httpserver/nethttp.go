@@ -27,6 +27,11 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request
 			panic(http.ErrAbortHandler)
 		}
 	}()
+	socket, _ := httpRequest.Context().Value(socketKey{}).(*limits.Socket)
+	if isRead := httpRequest.Method == http.MethodGet || httpRequest.Method == http.MethodHead; isRead && socket != nil && socket.DetectsDisconnect() {
+		// The context of net/http also ends when the client only shuts down its sending side.
+		httpRequest = httpRequest.WithContext(socket.Context())
+	}
 	remoteAddress, err := netip.ParseAddrPort(httpRequest.RemoteAddr)
 	path := s.trimPathPrefix(httpRequest.URL.Path)
 	r := &Request{
@@ -37,8 +42,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request
 		Path:          path,
 		RawQuery:      httpRequest.URL.RawQuery,
 		remoteAddress: remoteAddress,
+		Socket:        socket,
 	}
-	r.Socket, _ = r.Context.Value(socketKey{}).(*limits.Socket)
 	if err == nil {
 		httpRequest.RemoteAddr = r.FindClientAddress().String()
 	}
@@ -91,8 +96,10 @@ func (s *Server) serveFallback(r *Request, writer http.ResponseWriter, httpReque
 // socketKey is the context key of a request's *clientSocket.
 type socketKey struct{}
 
-func attachSocket(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, socketKey{}, connection.(*replayConnection).socket)
+// attachSocket makes the requests of connection end when it is closed, which net/http notices only after their bodies.
+func attachSocket(_ context.Context, connection net.Conn) context.Context {
+	socket := connection.(*replayConnection).socket
+	return context.WithValue(socket.Context(), socketKey{}, socket)
 }
 
 func trackConnectionState(connection net.Conn, state http.ConnState) {

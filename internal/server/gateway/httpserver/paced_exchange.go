@@ -159,10 +159,16 @@ func (w *pacedResponseWriter) sendSpilled() {
 	}
 }
 
-// finish sends what the handler's last call has left unsent.
+// finish sends what the handler's last call has left unsent. net/http would complete a canceled response as a short 200.
 func (w *pacedResponseWriter) finish() {
+	if !w.hasBegun && w.status == 0 {
+		w.err = w.request.Context.Err()
+	}
 	w.begin()
 	w.sendSpilled()
+	if w.request.paced.err != nil {
+		panic(http.ErrAbortHandler)
+	}
 }
 
 // Unwrap is for [http.ResponseController].

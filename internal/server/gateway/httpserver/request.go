@@ -29,6 +29,8 @@ type Request struct {
 	remoteAddress netip.AddrPort
 	// paced is the storage of exchange, after startPacing.
 	paced pacedExchange
+	// isLast closes the connection after the response.
+	isLast bool
 }
 
 // IsHTTPS reports whether the server, or by its own account a proxy, has received the request over TLS.

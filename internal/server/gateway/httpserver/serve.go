@@ -14,7 +14,9 @@ import (
 
 const (
 	// maxHeaderBytes is above the longest path with every byte percent-encoded.
-	maxHeaderBytes    = 32 << 10
+	maxHeaderBytes = 32 << 10
+	// headerSlackBytes is what net/http accepts beyond its MaxHeaderBytes.
+	headerSlackBytes  = 4 << 10
 	readHeaderTimeout = 10 * time.Second
 	// readTimeout bounds a request with its body. An upload extends it while it makes progress.
 	readTimeout = time.Minute
@@ -41,14 +43,15 @@ type listenerServer struct {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	draining, startDraining := context.WithCancel(ctx)
 	running, stopRunning := context.WithCancel(context.WithoutCancel(ctx))
-	var pacer sync.WaitGroup
-	defer pacer.Wait()
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
 	defer stopRunning()
-	pacer.Go(func() { s.config.Bandwidth.Run(running) })
+	maintenance.Go(func() { s.config.Bandwidth.Run(running) })
+	maintenance.Go(func() { s.config.Connections.CloseAbandoned(running) })
 	l := &listenerServer{Server: s, draining: draining, running: running, handover: newHandoverListener(listener.Addr())}
 	general := &http.Server{
 		Handler:           s,
-		MaxHeaderBytes:    maxHeaderBytes,
+		MaxHeaderBytes:    maxHeaderBytes - headerSlackBytes,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      writeTimeout,

@@ -18,6 +18,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 // Route is a path prefix and the handler of what follows it, for GET and HEAD.
@@ -121,7 +122,7 @@ func (r *Request) dispatch(matched *Route) {
 
 func (r *Request) writeError(err error) {
 	refusal := r.server.config.DescribeError(err)
-	if errors.Is(err, limits.ErrResponseMemoryFull) {
+	if errors.Is(err, limits.ErrResponseMemoryFull) || errors.Is(err, workqueue.ErrBusy) {
 		r.paced.isRefused = true // Readers then take it for an overload.
 	}
 	if refusal.Status == http.StatusServiceUnavailable || refusal.Status == http.StatusTooManyRequests {

@@ -47,9 +47,9 @@ func (b *byteBudget) getTotalBytes() int64 {
 }
 
 // setCharge records that socket has made progress and holds byteCount, which may be 0. It reports false, and
-// charges nothing, if that does not fit and no connection has to yield. The only charge always fits.
+// charges and closes nothing, if that does not fit even without the connections that have to yield. The only charge always fits.
 func (b *byteBudget) setCharge(socket *Socket, byteCount int64) (isCharged bool) {
-	var evicted []*Socket
+	evicted := map[*Socket]byteCharge{}
 	b.mutex.Lock()
 	isGrowing, limit := byteCount > b.charges[socket].byteCount, b.limit
 	if !socket.MayUseReserve.Load() {
@@ -64,15 +64,21 @@ func (b *byteBudget) setCharge(socket *Socket, byteCount int64) (isCharged bool)
 	isCharged = true
 	for isGrowing && b.totalBytes > limit && len(b.charges) > 1 && isCharged {
 		selected := b.selectSocketToClose(socket)
-		if selected == nil {
-			selected, isCharged = socket, false
-		} else {
-			evicted = append(evicted, selected)
+		if isCharged = selected != nil; isCharged {
+			evicted[selected] = b.charges[selected]
+			b.removeLocked(selected)
 		}
-		b.removeLocked(selected)
+	}
+	if !isCharged {
+		for spared, charge := range evicted {
+			b.charges[spared] = charge
+			b.totalBytes += charge.byteCount
+		}
+		clear(evicted)
+		b.removeLocked(socket)
 	}
 	b.mutex.Unlock()
-	for _, selected := range evicted {
+	for selected := range evicted {
 		_ = selected.Close()
 	}
 	return isCharged

@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // streamedListingBytes is the charge of a long listing, and maxKeyCount the size of a full S3 page.
@@ -68,4 +69,37 @@ func TestKnownIssueSteadyReadersRefuseALargeAnswerOnAFullDisk(t *testing.T) {
 	exhaustResponseBudget(server)
 	status := server.Fetch(http.MethodGet, protocol.ChainRoute).Status
 	knownissue.ExpectFailure(t, status == http.StatusOK, "status=%d while 64 clients each read one large answer", status)
+}
+
+func TestPausedZIPDoesNotYieldToListings(t *testing.T) {
+	catalog := gatewaytest.NewCatalog()
+	server := gatewaytest.StartServer(t, catalog)
+	object := gatewaytest.Publish(catalog, "0", gatewaytest.GenerateData(4<<10), server)
+	for index := range 5000 {
+		catalog.Epochs[1][fmt.Sprint(index)] = lookup.File{Path: fmt.Sprint(index), Object: object}
+	}
+	body, table := server.StartStalledReader("/epochs/1/zip/", http.StatusOK), server.Gateway.Connections
+	table.Responses().SetStallTimeout(time.Hour)
+	table.Responses().BackdateProgress()
+	for index, err := byte(0), error(nil); err == nil; index++ {
+		err = table.NewIdleSocket(index).ChargeResponse(streamedListingBytes)
+	}
+	if gatewaytest.IsClosedEarly(t, body) {
+		t.Error("the ZIP was cut short")
+	}
+}
+
+func TestNoConnectionIsClosedUnlessThatMakesRoom(t *testing.T) {
+	server := gatewaytest.StartServer(t, gatewaytest.NewCatalog())
+	table, client := server.Gateway.Connections, server.DialFrom("127.0.0.1")
+	for len(table.ListSockets()) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	table.Responses().SetStallTimeout(time.Hour)
+	require.NoError(t, table.ListSockets()[0].ChargeResponse(20<<10))
+	table.Responses().BackdateProgress()
+	for index, err := byte(0), error(nil); err == nil; index++ {
+		err = table.NewIdleSocket(index).ChargeResponse(streamedListingBytes - 4<<10)
+	}
+	client.RequestAll("/other", http.StatusNotFound)
 }

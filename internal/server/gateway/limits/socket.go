@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 const (
@@ -33,6 +35,9 @@ type Socket struct {
 	// client is the remote IPv4 address or IPv6 network.
 	client        netip.Prefix
 	RemoteAddress netip.AddrPort
+	// ctx ends when the connection is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// idleOrder is 0 during a request. Otherwise it is lower for a longer idle connection.
 	idleOrder atomic.Int64
@@ -47,6 +52,14 @@ type Socket struct {
 	isClosed      atomic.Bool
 	// requestCount counts the requests that have begun, and progressUnixNano is the time of the last transfer.
 	requestCount, progressUnixNano atomic.Int64
+	// isInReserve changes only under Table.mutex. hasToken is then set during an audit, a repair or an admitted upload.
+	isInReserve, hasToken atomic.Bool
+	// hasResponded is set by the first write of the current request.
+	hasResponded atomic.Bool
+	// hasStream is set while the current request has a charge of ChargeStream.
+	hasStream atomic.Bool
+	// sweptRequestCount is requestCount at the last sweep. Table.mutex guards it.
+	sweptRequestCount int64
 }
 
 func (t *Table) newSocket(connection net.Conn, limiter *bandwidth.Limiter) *Socket {
@@ -62,12 +75,20 @@ func (t *Table) newSocket(connection net.Conn, limiter *bandwidth.Limiter) *Sock
 			_ = tcp.SetCongestionControl("reno")
 		}
 	}
+	s.ctx, s.cancel = context.WithCancel(workqueue.WithClient(context.Background(), s.client))
 	s.MarkIdle()
 	return s
 }
 
+// Context is that of the connection's requests. It ends when the connection is closed, and costs a request nothing.
+func (s *Socket) Context() context.Context { return s.ctx }
+
+// DetectsDisconnect reports whether [Table.CloseAbandoned] applies to s.
+func (s *Socket) DetectsDisconnect() bool { return s.tcp != nil }
+
 // MarkBusy records the start of a request.
 func (s *Socket) MarkBusy() {
+	s.hasResponded.Store(false)
 	s.requestCount.Add(1)
 	s.idleOrder.Store(0)
 }
@@ -76,7 +97,12 @@ func (s *Socket) MarkBusy() {
 func (s *Socket) MarkIdle() {
 	s.idleOrder.Store(s.table.idleCounter.Add(1))
 	s.isStreaming.Store(false)
+	s.hasToken.Store(false)
 	s.releaseRequest()
+	if s.hasStream.Load() {
+		s.hasStream.Store(false)
+		s.table.streams.setCharge(s, 0)
+	}
 	_ = s.ChargeResponse(0) // Only a positive charge matters on a closed connection.
 }
 
@@ -86,13 +112,14 @@ func (s *Socket) releaseRequest() {
 	}
 }
 
-// MarkStreaming exempts the rest of the current request from the bound on open requests.
+// MarkStreaming exempts the rest of the current request, which is an authenticated upload, from the bound on open requests.
 func (s *Socket) MarkStreaming() {
 	s.isStreaming.Store(true)
+	s.hasToken.Store(true)
 	s.releaseRequest()
 }
 
-// ChargeResponse records that the current response holds byteCount of memory until it is sent. It
+// ChargeResponse records that the current response has made progress, and holds byteCount of memory until it is sent. It
 // fails if that memory is exhausted, or the connection is closed. s is nil for an unowned connection.
 func (s *Socket) ChargeResponse(byteCount int) error {
 	if s == nil {
@@ -101,12 +128,24 @@ func (s *Socket) ChargeResponse(byteCount int) error {
 	if byteCount <= SmallResponseBytes {
 		byteCount = 0
 	}
-	if s.responseBytes.Swap(int64(byteCount)) != int64(byteCount) && !s.table.responses.setCharge(s, int64(byteCount)) {
+	if previous := s.responseBytes.Swap(int64(byteCount)); (previous > 0 || byteCount > 0) && !s.table.responses.setCharge(s, int64(byteCount)) {
 		s.responseBytes.Store(0)
 		return ErrResponseMemoryFull
 	}
 	if s.isClosed.Load() {
 		return net.ErrClosed
+	}
+	return nil
+}
+
+// ChargeStream is ChargeResponse for a download that cannot be resumed. It does not yield for having stalled.
+func (s *Socket) ChargeStream(byteCount int64) error {
+	if s == nil {
+		return nil
+	}
+	s.hasStream.Store(true)
+	if !s.table.streams.setCharge(s, byteCount) {
+		return ErrResponseMemoryFull
 	}
 	return nil
 }
@@ -123,6 +162,7 @@ func (s *Socket) Read(data []byte) (int, error) {
 }
 
 func (s *Socket) Write(data []byte) (writtenBytes int, _ error) {
+	s.hasResponded.Store(true)
 	for {
 		part, chargedBytes := data[writtenBytes:], s.responseBytes.Load()
 		if chargedBytes > 0 {
@@ -151,6 +191,7 @@ func (s *Socket) CanSendFile() bool { return s.tcp != nil }
 
 // SendFile sends prefix and then a part of file, without a copy.
 func (s *Socket) SendFile(prefix []byte, file *os.File, offset, length int64) error {
+	s.hasResponded.Store(true)
 	s.paced.PrepareWrite()
 	return s.recordTransfer(s.tcp.SendFile(prefix, file, offset, length))
 }
@@ -164,7 +205,9 @@ func (s *Socket) Close() error {
 	s.table.remove(s)
 	s.table.requests.setCharge(s, 0)
 	s.table.responses.setCharge(s, 0)
+	s.table.streams.setCharge(s, 0)
 	s.paced.PrepareClose()
+	defer s.cancel() // A handler that then returns can send nothing more.
 	return s.Conn.Close()
 }
 

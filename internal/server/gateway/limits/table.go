@@ -20,6 +20,8 @@ const (
 	evictionSampleCount = 128
 	// A client with at most this fraction of the connections never loses a request in progress.
 	protectedShareDivisor = 64
+	// Beyond the limit, this fraction of it is kept for audits, repairs and saves.
+	reserveDivisor = 32
 	// maxLargeRequestBytes bounds the sum of the requests above smallRequestBytes, admitted uploads excepted.
 	maxLargeRequestBytes, smallRequestBytes = 32 << 20, 8 << 10
 	// maxLargeResponseBytes bounds the sum of the responses above SmallResponseBytes that are built in memory.
@@ -30,20 +32,24 @@ const (
 	reservedResponseBytes = 8 << 20
 	// responseStallTimeout is the time in which such a response must send ProgressBytes to keep its part of a full budget.
 	responseStallTimeout = 3 * time.Second
+	// maxStreamBytes bounds the sum of the charges of [Socket.ChargeStream].
+	maxStreamBytes = 128 << 20
 )
 
 // Table bounds the connections, and the memory in their requests and responses. Below a bound, it
 // limits no client. At the bound, it closes a connection of the client that uses the most.
 type Table struct {
-	idleCounter         atomic.Int64
-	requests, responses *byteBudget
-	spills              *SpillStore
+	idleCounter                  atomic.Int64
+	requests, responses, streams *byteBudget
+	spills                       *SpillStore
 
 	mutex            sync.Mutex
 	connectionLimit  int
 	readBudget       func() descriptors.Budget
 	sockets          map[*Socket]struct{}
 	connectionCounts map[netip.Prefix]int
+	// reserve has those of sockets that exceed the limit, oldest first.
+	reserve []*Socket
 }
 
 // NewTable returns a Table that keeps the responses for which there is no memory in spills.
@@ -53,10 +59,11 @@ func NewTable(spills *SpillStore) *Table {
 		connectionLimit: descriptors.MaxConnectionCount, readBudget: descriptors.ReadBudget, sockets: map[*Socket]struct{}{},
 		connectionCounts: map[netip.Prefix]int{},
 		requests:         newByteBudget(maxLargeRequestBytes, 0, 0), responses: newByteBudget(maxLargeResponseBytes, reservedResponseBytes, responseStallTimeout),
+		streams: newByteBudget(maxStreamBytes, 0, math.MaxInt64),
 	}
 }
 
-// Accept returns nil if the table is full and no connection has to yield. One goroutine calls it.
+// Accept returns nil if the table and its reserve are full, and no connection has to yield. One goroutine calls it.
 func (t *Table) Accept(connection net.Conn, limiter *bandwidth.Limiter) *Socket {
 	if socket := t.newSocket(connection, limiter); t.add(socket) {
 		return socket
@@ -64,15 +71,21 @@ func (t *Table) Accept(connection net.Conn, limiter *bandwidth.Limiter) *Socket 
 	return nil
 }
 
-// add reports false if the table is full and no connection has to yield to socket.
+func (t *Table) computeLimitLocked() int {
+	return min(t.connectionLimit, t.readBudget().ConnectionCount)
+}
+
 func (t *Table) add(socket *Socket) bool {
 	var evicted *Socket
 	t.mutex.Lock()
-	limit := min(t.connectionLimit, t.readBudget().ConnectionCount)
-	hasRoom := len(t.sockets) < limit
+	limit := t.computeLimitLocked()
+	hasRoom := len(t.sockets)-len(t.reserve) < limit
 	if !hasRoom {
 		evicted = t.selectConnectionToClose(socket.client, limit)
 		hasRoom = evicted != nil
+	}
+	if !hasRoom {
+		evicted, hasRoom = t.addToReserveLocked(socket, max(limit/reserveDivisor, 1))
 	}
 	if hasRoom {
 		t.sockets[socket] = struct{}{}
@@ -97,7 +110,7 @@ func (t *Table) selectConnectionToClose(newClient netip.Prefix, limit int) (sele
 			break
 		}
 		count, order := t.connectionCounts[socket.client], socket.idleOrder.Load()
-		if order == 0 && count <= protectedCount {
+		if (order == 0 && count <= protectedCount) || socket.isInReserve.Load() {
 			continue
 		}
 		order = cmp.Or(order, math.MaxInt64)
@@ -119,6 +132,7 @@ func (t *Table) removeLocked(socket *Socket) {
 		return
 	}
 	delete(t.sockets, socket)
+	t.removeFromReserveLocked(socket)
 	t.connectionCounts[socket.client]--
 	if t.connectionCounts[socket.client] == 0 {
 		delete(t.connectionCounts, socket.client)

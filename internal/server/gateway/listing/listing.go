@@ -14,14 +14,13 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/description"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 // maxBufferedListing is the size above which a listing is rendered a second time
@@ -31,15 +30,26 @@ const maxBufferedListing = 512 << 10
 // streamedListingBytes is about what the second rendering holds: one batch of entries and a write buffer.
 const streamedListingBytes = 512 << 10
 
+// streamedBatchSize entries with the longest paths take about streamedListingBytes.
+const streamedBatchSize = 128
+
+// remoteSlotCount bounds the listings of a catalog that waits for other servers.
+const remoteSlotCount = 64
+
 // Handler lists directories. It is safe for concurrent use.
 type Handler struct {
-	catalog      lookup.Catalog
-	smallBatches smallBatchCatalog
+	catalog lookup.Catalog
+	// Queue bounds the listings that are being read, in any format.
+	Queue *workqueue.Queue
 }
 
 // New returns a Handler.
 func New(catalog lookup.Catalog) *Handler {
-	return &Handler{catalog, smallBatchCatalog{catalog, semaphore.NewWeighted(maxBatchReadCount)}}
+	config := workqueue.Config{Name: "listings", SlotCount: remoteSlotCount}
+	if _, isReplica := catalog.(lookup.Replica); isReplica {
+		config.SlotCount = workqueue.ComputeSlotCount()
+	}
+	return &Handler{catalog, workqueue.New(config)}
 }
 
 // RunInEpoch calls list with epoch, or with the newest one for LatestEpoch. It reports ErrNotFound for
@@ -83,13 +93,14 @@ func (h *Handler) ServePage(r *plain.Request, directory, rawPath string, epoch u
 // The page is measured first: rclone sync deletes the files that a truncated
 // listing lacks, and only Content-Length reveals truncation through every proxy.
 func (h *Handler) sendListing(r *plain.Request, page listingPage, isConfirmed bool) error {
-	page.catalog, page.bufferBytes = h.catalog, 32<<10
+	page.catalog, page.bufferBytes = QueuedCatalog{h.catalog, h.Queue}, smallBatchBytes
 	page.linkSuffix = r.FormatEpochQuery()
 	measured := measuringBuffer{socket: r.Socket}
 	entryCount, err := page.render(r.Context, &measured)
 	isBuffered := err == nil && measured.length <= maxBufferedListing
+	page.catalog, page.bufferBytes, page.batchSize = h.catalog, 32<<10, streamedBatchSize // The second rendering waits for its reader, and its charge bounds it.
 	if errors.Is(err, limits.ErrResponseMemoryFull) {
-		page.catalog, page.bufferBytes, measured = h.smallBatches, smallBatchBytes, measuringBuffer{countsOnly: true}
+		page.catalog, page.bufferBytes, measured = smallBatchCatalog{h.catalog, h.Queue}, smallBatchBytes, measuringBuffer{countsOnly: true}
 		entryCount, err = page.render(r.Context, &measured)
 	}
 	if err != nil {
@@ -143,6 +154,7 @@ func (b *measuringBuffer) Write(data []byte) (int, error) {
 type listingPage struct {
 	catalog     lookup.Catalog
 	bufferBytes int
+	batchSize   int
 	directory   string
 	epoch       uint64
 	// linkPrefixes is not empty. Each entry has a link for each, of which the first is visible.
@@ -202,7 +214,7 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 		fmt.Fprintf(writer, "<tr><td><a href=\"../%s\">../</a></td></tr>\n", p.linkSuffix)
 	}
 	isDataSet := false
-	err = p.catalog.List(ctx, lookup.ListQuery{Directory: p.directory, Epoch: p.epoch}, func(entry lookup.ListEntry) (err error) {
+	err = p.catalog.List(ctx, lookup.ListQuery{Directory: p.directory, Epoch: p.epoch, BatchSize: p.batchSize}, func(entry lookup.ListEntry) (err error) {
 		entryCount++
 		link, name := httpwire.EscapeSegment(entry.Name), html.EscapeString(entry.Name)
 		if entry.IsDirectory {

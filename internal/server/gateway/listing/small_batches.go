@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 const (
@@ -15,8 +14,6 @@ const (
 	smallBatchBytes = limits.SmallResponseBytes / 2
 	// listEntryBytes is about the size of a ListEntry without its strings.
 	listEntryBytes = 128
-	// maxBatchReadCount bounds the small batches that are read at once.
-	maxBatchReadCount = 16
 )
 
 var errBatchComplete = errors.New("the batch is complete")
@@ -24,7 +21,7 @@ var errBatchComplete = errors.New("the batch is complete")
 // smallBatchCatalog is a Catalog whose List holds about smallBatchBytes while visit blocks.
 type smallBatchCatalog struct {
 	lookup.Catalog
-	reads *semaphore.Weighted
+	queue *workqueue.Queue
 }
 
 // List implements Catalog.
@@ -36,10 +33,7 @@ func (c smallBatchCatalog) List(ctx context.Context, query lookup.ListQuery, vis
 			if err := visit(entry); err != nil {
 				return err
 			}
-			query.AfterName = entry.Name
-			if entry.IsDirectory {
-				query.AfterName += "/"
-			}
+			query.AfterName = formatAfterName(entry)
 		}
 		if !errors.Is(readErr, errBatchComplete) {
 			return readErr
@@ -49,10 +43,11 @@ func (c smallBatchCatalog) List(ctx context.Context, query lookup.ListQuery, vis
 
 // readBatch returns errBatchComplete if further entries may follow.
 func (c smallBatchCatalog) readBatch(ctx context.Context, query lookup.ListQuery) (batch []lookup.ListEntry, err error) {
-	if err := c.reads.Acquire(ctx, 1); err != nil {
+	slot, err := c.queue.AcquireAdmitted(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer c.reads.Release(1)
+	defer slot.Release()
 	byteCount := 0
 	err = c.Catalog.List(ctx, query, func(entry lookup.ListEntry) error {
 		batch = append(batch, entry)

@@ -5,10 +5,11 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 const (
-	PieceJobTimeout = pieceJobTimeout
+	PieceJobTimeout = workqueue.DefaultMaxWait
 	MaxPieceJobs    = maxPieceJobs
 	MinPieceLength  = minPieceLength
 )

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 	"unicode"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -28,6 +27,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -38,8 +38,6 @@ const (
 	maxHashedBytes = 32 << 20
 	// maxPieceJobs is the number of files whose pieces are hashed at one time, for each side of that limit.
 	maxPieceJobs = 4
-	// pieceJobTimeout bounds the wait for one of those slots.
-	pieceJobTimeout = 30 * time.Second
 	// pieceCacheEntries bounds the cached piece hashes to 8 MiB.
 	pieceCacheEntries = 128
 	pieceFormat       = "      <hash>%s</hash>\n"
@@ -49,16 +47,17 @@ const (
 // Handler limits and remembers the work of hashing pieces. Metalink needs
 // the plain SHA-256 of each piece, which only a verified read can supply.
 type Handler struct {
-	Catalog                      lookup.Catalog
-	Reader                       *verified.Reader
-	smallJobSlots, largeJobSlots chan struct{}
-	pieceCache                   *lru.Cache[content.ID, []signing.Hash]
+	Catalog              lookup.Catalog
+	Reader               *verified.Reader
+	smallJobs, largeJobs *workqueue.Queue
+	pieceCache           *lru.Cache[content.ID, []signing.Hash]
 }
 
 // New returns a Handler.
 func New(catalog lookup.Catalog, reader *verified.Reader) *Handler {
 	cache, _ := lru.New[content.ID, []signing.Hash](pieceCacheEntries) // It fails only for a size below 1.
-	return &Handler{Catalog: catalog, Reader: reader, smallJobSlots: make(chan struct{}, maxPieceJobs), largeJobSlots: make(chan struct{}, maxPieceJobs), pieceCache: cache}
+	config := workqueue.Config{Name: "the hashes of pieces", SlotCount: maxPieceJobs}
+	return &Handler{Catalog: catalog, Reader: reader, smallJobs: workqueue.New(config), largeJobs: workqueue.New(config), pieceCache: cache}
 }
 
 func computePieceLength(size int64) int64 {
@@ -172,16 +171,13 @@ func (h *Handler) visitPieces(ctx context.Context, file lookup.File, pieceLength
 		}
 		return nil
 	}
-	jobSlots := h.smallJobSlots
+	jobs := h.smallJobs
 	if file.Object.Size > maxHashedBytes {
-		jobSlots = h.largeJobSlots
+		jobs = h.largeJobs
 	}
-	select {
-	case jobSlots <- struct{}{}:
-	case <-time.After(pieceJobTimeout):
-		return publicerror.Errorf("busy: the pieces of %d other files are being hashed", maxPieceJobs)
-	case <-ctx.Done():
-		return ctx.Err()
+	slot, err := jobs.Acquire(ctx)
+	if err != nil {
+		return err
 	}
 	// The channel has room for every piece, so a reader that stalls does not hold the slot.
 	pieces := make(chan signing.Hash, (file.Object.Size+pieceLength-1)/pieceLength)
@@ -190,7 +186,7 @@ func (h *Handler) visitPieces(ctx context.Context, file lookup.File, pieceLength
 	var job errgroup.Group
 	job.Go(func() error {
 		defer close(pieces)
-		defer func() { <-jobSlots }()
+		defer slot.Release()
 		return h.hashPieces(ctx, file, pieceLength, pieces)
 	})
 	for piece := range pieces {

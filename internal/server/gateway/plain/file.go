@@ -67,21 +67,20 @@ func (h *Files) serveFile(r *Request, file lookup.File, kind lookup.ReferenceKin
 			return httpserver.NewStatusError(http.StatusRequestedRangeNotSatisfiable, "no range starts below size=%d", size)
 		}
 	}
-	length := size
+	selected, status := content.Span{Offset: 0, Length: size}, http.StatusOK
 	if len(ranges) > 0 {
-		length = ranges[0].Length
+		selected, status = ranges[0], http.StatusPartialContent
 	}
-	if err := r.Admit(bandwidth.Response{Class: pacing.Plain, SizeBytes: length, IsFile: true}); err != nil {
+	if err := h.Reader.AdmitRead(file.Object, selected.Offset); err != nil && !r.IsHead {
+		return err
+	}
+	if err := r.Admit(bandwidth.Response{Class: pacing.Plain, SizeBytes: selected.Length, IsFile: true}); err != nil {
 		return h.offerOtherHolder(r, file, err)
 	}
 	if len(ranges) > 1 {
 		return h.serveMultipart(r, file, &described, ranges)
 	}
 
-	selected, status := content.Span{Offset: 0, Length: size}, http.StatusOK
-	if len(ranges) == 1 {
-		selected, status = ranges[0], http.StatusPartialContent
-	}
 	body := &httpserver.DeferredBody{Request: r.Request, WriteHeader: func() {
 		described.addHeaders(r, described.contentType)
 		if status == http.StatusPartialContent {

@@ -128,36 +128,48 @@ func (h *Handler) serveS3Listing(r *plain.Request, parameters url.Values, epoch 
 	if err != nil {
 		return httpserver.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
-	for {
-		page, err := h.buildS3Page(r, parameters, query)
-		if err != nil {
-			return err
-		}
-		keyCount := page.KeyCount // The page can be collected while its encoding is sent.
-		query.epoch = page.epoch
-		if err := writeXML(r, http.StatusOK, page); !errors.Is(err, limits.ErrResponseMemoryFull) || keyCount <= 1 {
-			return err
-		}
-		query.maxKeyCount = min(keyCount/2, smallPageKeyCount)
-	}
-}
-
-func (h *Handler) buildS3Page(r *plain.Request, parameters url.Values, query keyQuery) (page *listBucketResult, err error) {
-	page = &listBucketResult{
-		Name: BucketName, Delimiter: parameters.Get("delimiter"), EncodingType: parameters.Get("encoding-type"), MaxKeys: query.maxKeyCount,
-	}
+	var body limits.Body
 	if query.maxKeyCount > 0 {
 		err = h.Listings.RunInEpoch(r, query.epoch, func(epoch uint64, _ bool) error {
-			page.epoch = epoch
-			return h.listKeys(r.Context, query, page)
+			query.epoch = epoch
+			return h.Listings.Queue.Run(r.Context, func() (err error) {
+				body, err = h.buildS3Page(r, parameters, query)
+				return err
+			})
 		})
 	}
-	if err != nil && !errors.Is(err, errNoKeys) {
-		return nil, err
+	if query.maxKeyCount == 0 || errors.Is(err, errNoKeys) {
+		page := newS3Page(parameters, query)
+		page.setPositions(parameters)
+		body, err = retainXML(r, page)
+	}
+	if err == nil {
+		sendXML(r, http.StatusOK, body)
+	}
+	return err
+}
+
+func newS3Page(parameters url.Values, query keyQuery) *listBucketResult {
+	page := &listBucketResult{
+		Name: BucketName, Delimiter: parameters.Get("delimiter"), EncodingType: parameters.Get("encoding-type"), MaxKeys: query.maxKeyCount, epoch: query.epoch,
 	}
 	page.Prefix = page.encodeKey(query.prefix)
-	page.setPositions(parameters)
-	return page, nil
+	return page
+}
+
+// buildS3Page returns an encoded page, which has fewer keys if there is no room for more, or errNoKeys.
+func (h *Handler) buildS3Page(r *plain.Request, parameters url.Values, query keyQuery) (limits.Body, error) {
+	for {
+		page := newS3Page(parameters, query)
+		if err := h.listKeys(r.Context, query, page); err != nil {
+			return limits.Body{}, err
+		}
+		page.setPositions(parameters)
+		if body, err := retainXML(r, page); !errors.Is(err, limits.ErrResponseMemoryFull) || page.KeyCount <= 1 {
+			return body, err
+		}
+		query.maxKeyCount = min(page.KeyCount/2, smallPageKeyCount)
+	}
 }
 
 func (p *listBucketResult) setPositions(parameters url.Values) {
@@ -191,7 +203,7 @@ func (h *Handler) listKeys(ctx context.Context, query keyQuery, page *listBucket
 	if !isInRange || (base != "" && manifest.ValidatePath(directory) != nil) {
 		return errNoKeys
 	}
-	selection := lookup.ListQuery{Directory: directory, Epoch: page.epoch, AfterName: afterName, IsRecursive: query.isRecursive}
+	selection := lookup.ListQuery{Directory: directory, Epoch: page.epoch, AfterName: afterName, IsRecursive: query.isRecursive, BatchSize: query.maxKeyCount + 2}
 	err := h.Files.Catalog.List(ctx, selection, func(entry lookup.ListEntry) error {
 		key := base + entry.Name
 		if entry.IsDirectory {

@@ -2,6 +2,7 @@
 package s3
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/xml"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/listing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
@@ -127,17 +129,26 @@ func writeErrorCode(r *plain.Request, status int, code, message string) {
 	}{Code: code, Message: message})
 }
 
-// writeXML forbids caching, because other clients get another response from the same URL.
-// It fails, before the response begins, if there is no memory or disk space for the document.
+// writeXML fails, before the response begins, if there is no memory or disk space for the document.
 func writeXML(r *plain.Request, status int, document any) error {
-	encoded, err := xml.Marshal(document)
-	if err != nil {
+	body, err := retainXML(r, document)
+	if err == nil {
+		sendXML(r, status, body)
+	}
+	return err
+}
+
+// retainXML returns the encoding of document, for sendXML.
+func retainXML(r *plain.Request, document any) (limits.Body, error) {
+	encoded := bytes.NewBufferString(xml.Header)
+	if err := xml.NewEncoder(encoded).Encode(document); err != nil {
 		panic(err) // Only an unsupported type fails.
 	}
-	body, err := r.Socket.RetainBody(append([]byte(xml.Header), encoded...))
-	if err != nil {
-		return err
-	}
+	return r.Socket.RetainBody(bytes.Clone(encoded.Bytes())) // The buffer's spare capacity would not be charged.
+}
+
+// sendXML releases body. It forbids caching, because other clients get another response from the same URL.
+func sendXML(r *plain.Request, status int, body limits.Body) {
 	defer body.Release()
 	r.AddContentType("application/xml")
 	r.AddHeader("Cache-Control", "no-store")
@@ -145,5 +156,4 @@ func writeXML(r *plain.Request, status int, document any) error {
 	if !r.IsHead {
 		_ = r.SendBody(&body) // The server closes a broken connection.
 	}
-	return nil
 }

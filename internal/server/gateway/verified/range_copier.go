@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -118,6 +119,9 @@ func (r *Reader) HasLocalCopy(object content.Object) bool {
 
 // ReportDamage records that the local copy of id has failed verification, and returns errNoLocalCopy.
 func (r *Reader) ReportDamage(id content.ID, cause error) error {
+	if errors.Is(cause, syscall.EMFILE) || errors.Is(cause, syscall.ENFILE) { // Nothing was read.
+		return errNoLocalCopy
+	}
 	r.damagedReads.Inc()
 	r.config.Logger.Warn("local copy is damaged", "id", id, "error", cause)
 	r.config.Local.ReportDamage(id)

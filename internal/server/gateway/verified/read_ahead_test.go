@@ -2,6 +2,7 @@ package verified_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/verified"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -79,4 +81,40 @@ func TestSlowPlainReadersWasteLittleFetching(t *testing.T) {
 	if expected := int64(readerCount * size * 102 / 100); fetchedBytes > expected {
 		t.Errorf("fetchedBytes=%d, expected at most %d", fetchedBytes, expected)
 	}
+}
+
+func TestAbandonedReadsUnderAReceiveCapDelayNeitherRepairsNorLaterReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pieceCount = 64
+		limiter := inbound.NewLimiter(300_000)
+		reader, err := verified.New(verified.Config{
+			Catalog: struct{ lookup.Catalog }{gatewaytest.NewCatalog()}, Downloader: new(distantHolders), Inbound: limiter, Cache: cache.Config{Directory: t.TempDir(), CapacityBytes: 256 << 20},
+		})
+		require.NoError(t, err)
+		defer reader.Cache().Close()
+		file := lookup.File{Object: content.Object{Size: pieceCount * cache.PieceSize}}
+		ctx, disconnect := context.WithCancel(t.Context())
+		var readers sync.WaitGroup
+		for index := range int64(pieceCount) {
+			readers.Go(func() {
+				_ = reader.CopyRange(ctx, file, content.Span{Offset: index * cache.PieceSize, Length: cache.PieceSize}, io.Discard)
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		startedAt := time.Now()
+		if err := limiter.Wait(t.Context(), 150_000); err != nil || time.Since(startedAt) > 1100*time.Millisecond {
+			t.Errorf("a repair of half a second of the cap waited for %v: %v", time.Since(startedAt), err)
+		}
+		small := lookup.File{Object: content.Object{ID: content.ID{1}, Size: 1000}}
+		if reader.AdmitRead(small.Object, 0) == nil {
+			t.Error("a further read is admitted, expected a refusal")
+		}
+		disconnect()
+		readers.Wait()
+		time.Sleep(time.Minute)
+		startedAt = time.Now()
+		if err := errors.Join(reader.AdmitRead(small.Object, 0), reader.CopyRange(t.Context(), small, content.Span{Length: 1000}, io.Discard)); err != nil || time.Since(startedAt) > time.Second {
+			t.Errorf("a read after the others have left took %v: %v", time.Since(startedAt), err)
+		}
+	})
 }

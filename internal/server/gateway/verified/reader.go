@@ -53,7 +53,7 @@ type Config struct {
 	ServerID signing.PublicKey
 	// Cache configures the cache of pieces that Local lacks. New sets its HasProofs.
 	Cache cache.Config
-	// Inbound, if set, caps what is fetched from holders.
+	// Inbound, if set, caps what is fetched from holders. The Reader has a lane of its own, so it delays no repair.
 	Inbound *inbound.Limiter
 	// Deliveries, if set, records every span of a file that is sent, for the auditors of its other holders.
 	Deliveries *delivery.Log
@@ -83,6 +83,7 @@ func New(config Config) (*Reader, error) {
 		return nil, errors.New("new verified reader: Catalog and Downloader are required")
 	}
 	config.Memory = cmp.Or(config.Memory, new(bandwidth.Memory))
+	config.Inbound = config.Inbound.NewLane()
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	metrics := promauto.With(config.Metrics)
 	describeSource := func(source string) prometheus.CounterOpts {
@@ -95,6 +96,7 @@ func New(config Config) (*Reader, error) {
 	}
 	r.replica, _ = config.Catalog.(lookup.Replica)
 	config.Cache.HasProofs = r.replica != nil
+	config.Cache.MayFetch = r.mayFetch // A fetch outlives its readers.
 	r.cache = cache.New(config.Cache)
 	getUsedBytes := r.cache.DiskBytes
 	if holderReader == nil {

@@ -8,8 +8,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/cache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
@@ -26,6 +29,18 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 	w.byteCount += int64(count)
 	w.counter.Add(float64(count))
 	return count, err
+}
+
+var errInboundBusy = publicerror.Errorf("%w: this server lacks the file, and is at its cap for receiving", workqueue.ErrBusy)
+
+func (r *Reader) mayFetch() bool { return r.config.Inbound.PredictWait() <= pacing.MaxWait }
+
+// AdmitRead refuses a new read of object from offset if that would wait too long for the cap on receiving.
+func (r *Reader) AdmitRead(object content.Object, offset int64) error {
+	if r.mayFetch() || object.Size == 0 || r.cache.Contains(object, offset) || r.HasLocalCopy(object) {
+		return nil
+	}
+	return errInboundBusy
 }
 
 // copyFromHolders writes a non-empty range of file, verified, and returns the length that it wrote.

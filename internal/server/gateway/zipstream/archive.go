@@ -10,6 +10,7 @@ import (
 	"path"
 	"regexp"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,7 +30,10 @@ const (
 	// Most files are on other servers, so one archive reads up to maxQueuedCount of them, and maxQueuedBytes, at once.
 	maxQueuedCount, maxQueuedBytes = 64, 8 << 20
 	maxReadAheadFileBytes          = 2 << 20
-	// readOverheadBytes is charged for the goroutine and the request of each such read.
+	// Its window starts at initialWindowBytes, and shrinks while members wait for the reader for over maxReadyDuration.
+	initialWindowBytes = 512 << 10
+	maxReadyDuration   = 500 * time.Millisecond
+	// readOverheadBytes is charged for the goroutine and the request of each such read, until it ends.
 	readOverheadBytes = 32 << 10
 )
 
@@ -47,6 +51,7 @@ type archive struct {
 	// checksumList and the counts are set by measure.
 	checksumList         member
 	fileCount, byteCount int64
+	maxPathBytes         int
 }
 
 // getRootName returns the name of the directory that the archive contains.
@@ -83,6 +88,7 @@ func (a *archive) measure(ctx context.Context) error {
 			return httpserver.NewStatusError(http.StatusForbidden, "path=%q is not put in a ZIP, because Windows could extract it outside the output directory; use \"mirrormesh get -r\"", file.Path)
 		}
 		measured.addMember(m, 0)
+		a.maxPathBytes = max(a.maxPathBytes, len(file.Path))
 		a.checksumList.size += int64(len(formatChecksumLine(m, file)))
 		a.checksumList.modifiedUnix = max(a.checksumList.modifiedUnix, m.modifiedUnix)
 		if measured.memberCount > MaxFileCount || measured.memberBytes > maxArchiveBytes {
@@ -99,10 +105,15 @@ func (a *archive) measure(ctx context.Context) error {
 	return err
 }
 
+// estimateMemory returns what write holds, without its read-ahead. A listed or queued member has two copies of its path.
+func (a *archive) estimateMemory() int64 {
+	return streamBytes + 4*a.fileCount + 2*int64(a.maxPathBytes)*min(a.fileCount, listBatchSize+maxQueuedCount)
+}
+
 // write writes the measured archive, or a prefix of it that has no end record.
 func (a *archive) write(ctx context.Context, memory *semaphore.Weighted, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
-	queue := memberQueue{output: output, memory: memory, crcs: make([]uint32, 0, a.fileCount+1)}
+	queue := memberQueue{output: output, memory: memory, windowBytes: initialWindowBytes, crcs: make([]uint32, 0, a.fileCount+1)}
 	defer queue.discard()
 	defer cancel()
 	err := a.listMembers(ctx, func(m member, file lookup.File) error {
@@ -147,20 +158,22 @@ type queuedMember struct {
 	recordUsage    usage.RecordFunc
 	checkWithdrawn func() error
 	copyData       func(io.Writer) error
-	// done is nil unless the member is read ahead. data and err are set before it is closed.
-	done chan struct{}
-	data *bytes.Buffer
-	err  error
+	// done is nil unless the member is read ahead. data, err and readyAt are set before it is closed.
+	done    chan struct{}
+	readyAt time.Time
+	data    *bytes.Buffer
+	err     error
 }
 
 // memberQueue writes members in order, and reads the small ones ahead while memory has room. The header of its
 // first member has been written, so that the output never stops directly after a member.
 type memberQueue struct {
-	output      io.Writer
-	memory      *semaphore.Weighted
-	members     []*queuedMember
-	queuedBytes int64
-	crcs        []uint32
+	output  io.Writer
+	memory  *semaphore.Weighted
+	members []*queuedMember
+	// queuedBytes is the data that is read ahead. It exceeds windowBytes by less than one member.
+	queuedBytes, windowBytes int64
+	crcs                     []uint32
 }
 
 func (q *memberQueue) add(m *queuedMember) (err error) {
@@ -169,13 +182,15 @@ func (q *memberQueue) add(m *queuedMember) (err error) {
 		q.queuedBytes += m.size
 		go func() {
 			defer close(m.done)
+			defer q.memory.Release(readOverheadBytes)
 			m.err = m.copyData(m.data)
+			m.readyAt = time.Now()
 		}()
 	}
 	if q.members = append(q.members, m); len(q.members) == 1 {
 		_, err = q.output.Write(m.encodeLocalHeader())
 	}
-	for err == nil && (len(q.members) >= maxQueuedCount || q.queuedBytes >= maxQueuedBytes) {
+	for err == nil && len(q.members) > 1 && (len(q.members) >= maxQueuedCount || q.queuedBytes >= q.windowBytes) {
 		err = q.writeFirst()
 	}
 	return err
@@ -193,6 +208,7 @@ func (q *memberQueue) writeFirst() error {
 		if <-first.done; first.err != nil {
 			return first.err
 		}
+		q.resizeWindow(first)
 		_, err = first.data.WriteTo(output)
 	}
 	if err != nil {
@@ -208,11 +224,20 @@ func (q *memberQueue) writeFirst() error {
 	return err
 }
 
+// resizeWindow doubles the window in each round trip to the holders, until it has what the reader takes in maxReadyDuration.
+func (q *memberQueue) resizeWindow(next *queuedMember) {
+	if time.Since(next.readyAt) > maxReadyDuration {
+		q.windowBytes = max(q.windowBytes-next.size, initialWindowBytes)
+	} else {
+		q.windowBytes = min(q.windowBytes+next.size, maxQueuedBytes)
+	}
+}
+
 func (q *memberQueue) removeFirst() {
 	if first := q.members[0]; first.done != nil {
 		<-first.done
 		q.queuedBytes -= first.size
-		q.memory.Release(first.size + readOverheadBytes)
+		q.memory.Release(first.size)
 	}
 	q.members[0], q.members = nil, q.members[1:]
 }

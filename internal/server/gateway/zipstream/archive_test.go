@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,4 +126,31 @@ func BenchmarkArchiveOfSmallFiles(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// slowReader takes 100 kB a second.
+type slowReader struct{}
+
+func (slowReader) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * time.Second / 100_000)
+	return len(data), nil
+}
+
+func TestSlowReadersLeaveOtherArchivesTheirReadAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 40 * time.Millisecond
+		memory := semaphore.NewWeighted(readAheadBytes)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for range 24 {
+			readers.Go(func() {
+				_, _ = zeroFiles{fileCount: 200, size: 96 << 10, latency: latency}.writeArchive(t, memory, slowReader{})
+			})
+		}
+		time.Sleep(20 * time.Second)
+		startedAt := time.Now()
+		if _, err := (zeroFiles{fileCount: 400, size: 8 << 10, latency: latency}).writeArchive(t, memory, io.Discard); err != nil || time.Since(startedAt) > 8*latency {
+			t.Errorf("the archive took %v, expected at most 8 round trips: %v", time.Since(startedAt), err)
+		}
+	})
 }

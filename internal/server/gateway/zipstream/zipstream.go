@@ -20,16 +20,20 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/listing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/workqueue"
 )
 
 const (
 	// readAheadBytes is shared by all archives. Without a share, an archive reads one file at a time.
 	readAheadBytes = 64 << 20
-	// maxMeasureCount bounds the directories that are measured at once. Other requests wait.
+	// maxMeasureCount bounds the directories that are measured at once. On a mirror they share one core.
 	maxMeasureCount = 4
+	// streamBytes is about what an archive holds beside its CRCs and read-ahead, for names of usual length.
+	streamBytes = 96 << 10
 )
 
 // Reader supplies verified bytes. verified.Reader implements it.
@@ -41,29 +45,31 @@ type Reader interface {
 
 // Handler is safe for concurrent use.
 type Handler struct {
-	catalog              lookup.Catalog
-	reader               Reader
-	selector             plain.MirrorSelector
-	recordUsage          usage.RecordFunc
-	memory, measurements *semaphore.Weighted
+	catalog      lookup.Catalog
+	reader       Reader
+	selector     plain.MirrorSelector
+	recordUsage  usage.RecordFunc
+	memory       *semaphore.Weighted
+	measurements *workqueue.Queue
 }
 
 // New returns a Handler. If selector is not nil, it redirects each download to a mirror. recordUsage may be nil.
 func New(catalog lookup.Catalog, reader Reader, selector plain.MirrorSelector, recordUsage usage.RecordFunc) *Handler {
-	return &Handler{catalog, reader, selector, recordUsage, semaphore.NewWeighted(readAheadBytes), semaphore.NewWeighted(maxMeasureCount)}
+	config := workqueue.Config{Name: "ZIPs", SlotCount: maxMeasureCount}
+	if _, isReplica := catalog.(lookup.Replica); isReplica { // Any other catalog mostly waits in its slot.
+		config.CoreShare = 1
+	}
+	return &Handler{catalog, reader, selector, recordUsage, semaphore.NewWeighted(readAheadBytes), workqueue.New(config)}
 }
 
 // Serve sends directory, a clean path, as of epoch, which is certified.
 func (h *Handler) Serve(r *plain.Request, directory string, epoch uint64) error {
-	zipped := &archive{catalog: h.catalog, reader: h.reader, recordUsage: h.recordUsage, directory: directory, epoch: epoch}
-	if err := h.measurements.Acquire(r.Context, 1); err != nil {
-		return err
-	}
+	zipped := &archive{catalog: listing.QueuedCatalog{Catalog: h.catalog, Queue: h.measurements}, reader: h.reader, recordUsage: h.recordUsage, directory: directory, epoch: epoch}
 	err := zipped.measure(r.Context)
-	h.measurements.Release(1)
 	if err != nil {
 		return err
 	}
+	zipped.catalog = h.catalog // The later scans wait for the reader.
 	if h.selector != nil && !r.IsHead {
 		return h.redirectToMirror(r, zipped)
 	}
@@ -83,7 +89,7 @@ func (h *Handler) Serve(r *plain.Request, directory string, epoch uint64) error 
 		body.Begin()
 		return nil
 	}
-	if err := r.Socket.ChargeResponse(int(zipped.fileCount) * 4); err != nil { // The CRCs.
+	if err := r.Socket.ChargeStream(zipped.estimateMemory()); err != nil {
 		return err
 	}
 	buffered := bufio.NewWriterSize(body, limits.SmallResponseBytes)

@@ -1,0 +1,52 @@
+package limits_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/objects"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
+)
+
+func TestAuditsAndRepairsAreServedWhileDownloadsFillTheTable(t *testing.T) {
+	const connectionLimit = 64
+	catalog, member := gatewaytest.NewCatalog(), signing.GenerateKey()
+	server := gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
+		isMember := func(key signing.PublicKey) bool { return key == member.Public() }
+		config.Tokens = &objects.Tokens{
+			AuditInterval: time.Minute, IsAuditor: isMember, IsPublisher: func(signing.PublicKey) bool { return false },
+			FindOperator: func(key signing.PublicKey) (int, bool) { return 0, isMember(key) },
+		}
+	})
+	server.Gateway.Connections.SetConnectionLimits(connectionLimit, math.MaxInt)
+	object := gatewaytest.Publish(catalog, "f", gatewaytest.GenerateData(content.MaxSpanSize), server)
+	for index := range connectionLimit {
+		server.DialFrom(fmt.Sprint("127.0.1.", index+1)).RequestHeader("/files/f", http.StatusOK)
+	}
+	for index := range connectionLimit { // These send nothing.
+		server.DialFrom(fmt.Sprint("127.0.2.", index+1))
+	}
+	query := download.ObjectQuery{Object: object, Span: content.Span{Length: content.GroupSize}}
+	for _, target := range []string{"/files/f", "/other", string(query.AppendTarget(nil))} {
+		reader := server.DialFrom("127.0.0.1")
+		reader.RequestAll(target, http.StatusServiceUnavailable)
+		if _, err := reader.Reader.ReadByte(); !errors.Is(err, io.EOF) {
+			t.Errorf("after GET %s, the read error is %v, expected a closed connection", target, err)
+		}
+	}
+	for _, purpose := range []download.TokenPurpose{download.PurposeAudit, download.PurposeRepair} {
+		server.DialFrom("127.0.0.1").RequestAll(server.FormatSignedTarget(query, purpose, member), http.StatusOK)
+	}
+	if actual, expected := len(server.Gateway.Connections.ListSockets()), connectionLimit*33/32; actual > expected {
+		t.Errorf("%d connections are open, expected at most %d", actual, expected)
+	}
+}
