@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,6 +44,33 @@ func TestListenKeepsItsHost(t *testing.T) {
 		settings, err := config.Load(filepath.Join(directory, configFileName))
 		if err != nil || settings.Public.Listen != expected {
 			t.Errorf("--listen %s: public.listen=%q err=%v, expected %q", listen, settings.Public.Listen, err, expected)
+		}
+	}
+}
+
+func TestEmptyArgumentIsRefused(t *testing.T) {
+	f := newOwnerFixture(t)
+	for _, arguments := range [][]string{
+		{"publish", "", "--as", "new", "--key", "publisher.key", "--dry-run", "--exclude", "publisher.key"},
+		{"publish", "source", "--checksums", "", "--as", "new", "--key", "publisher.key", "--dry-run"},
+		{"publish", "source", "--certificate=", "--as", "new", "--key", "publisher.key", "--dry-run"},
+		{"revert", "", "--epoch", "1", "--key", "publisher.key", "--dry-run"},
+		{"get", "-r", "", "-o", "copy"}, {"get", "directory/file", "-o", ""},
+	} {
+		f.checkContains(f.run(exitUsage, arguments...), "empty")
+	}
+}
+
+func TestEveryUserOfAnEmptyValueExistsAndAcceptsOne(t *testing.T) {
+	for _, user := range emptyValueUsers {
+		command, flags, err := newRootCommand().Find(strings.Fields(user))
+		if operands := []string{""}; err == nil && len(flags) == 0 {
+			err = checkArguments(command, operands, operands)
+		} else if err == nil {
+			err = errors.Join(command.ParseFlags(append(flags, "")), checkArguments(command, append(flags, ""), nil))
+		}
+		if err != nil {
+			t.Errorf("%s: %v", user, err)
 		}
 	}
 }

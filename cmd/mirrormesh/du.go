@@ -49,10 +49,10 @@ func printUsage(global *globalOptions, command *cobra.Command, found selectedFil
 		return err
 	}
 	result := struct {
-		Epoch uint64 `json:"epoch"`
+		epochReport
 		directoryUsage
 		Directories []directoryUsage `json:"directories,omitempty"`
-	}{found.epoch.Number, total, subdirectories}
+	}{found.reportEpoch(), total, subdirectories}
 	return global.printResult(command, result, func(output io.Writer) {
 		for _, usage := range append(subdirectories, total) {
 			line := fmt.Sprintf("%10s  %9d files  %s", formatBytes(usage.ByteCount), usage.FileCount, escapeText(usage.Path))

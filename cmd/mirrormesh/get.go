@@ -38,6 +38,8 @@ type getOptions struct {
 	selection          selectionFlags
 	tree               localcopy.DownloadOptions
 	read               client.ReadOptions
+	// lock is nil until the output directory of a tree is locked.
+	lock *localcopy.TreeLock
 }
 
 type getResult struct {
@@ -59,8 +61,9 @@ REFERENCE is a path, blake3:HEX, sha256:HEX or a URL that publish has printed.
 A file gets its final name only when all of it is verified. Correct local files
 are kept, and others are replaced. Repeat a command to resume or to update.
 With -r, OUTPUT receives the contents of the directory, and nothing is deleted
-without --delete. A selection implies -r. A private key is never replaced or
-deleted, unless the archive itself has published it.`,
+without --delete, which keeps version-control data and the archive file.
+A selection implies -r. A private key is never replaced or deleted, unless the
+archive itself has published it.`,
 		Example: `  mirrormesh get surveys/2026/results.csv
   mirrormesh get -r surveys/2026 -o copy
   mirrormesh get -r surveys --include '*.csv' --exclude drafts/ --dry-run
@@ -173,7 +176,7 @@ func (o *getOptions) downloadFile(command *cobra.Command, archive *client.Client
 	var result localcopy.FileResult
 	var outputPath string
 	if o.output == "-" {
-		_, err = archive.Read(ctx, reference, o.read, command.OutOrStdout())
+		_, err = runUntilCancelled(ctx, func() (client.ReadResult, error) { return archive.Read(ctx, reference, o.read, command.OutOrStdout()) })
 	} else if outputPath, err = selectOutputPath(o.output, reference); err == nil {
 		result, err = o.saveFile(command, archive, reference, outputPath)
 	}
@@ -199,7 +202,7 @@ func (o *getOptions) printFileResult(command *cobra.Command, archive *client.Cli
 			summary.UnchangedCount, summary.DownloadedByteCount = 0, result.File.Size
 			o.printPlannedChange(command.OutOrStdout(), outputPath, false)
 		}
-		return o.printSummary(command, cmp.Or(o.read.Epoch, archive.Epoch().Number), outputPath, summary)
+		return o.printSummary(command, epochReport{cmp.Or(o.read.Epoch, archive.Epoch().Number), result.File.IsUnconfirmed}, outputPath, summary)
 	case o.json:
 		return printJSON(command.OutOrStdout(), getResult{result.File, outputPath, result.ByteCount, result.MirrorURL, result.IsUnchanged})
 	case result.IsUnchanged:
@@ -238,12 +241,15 @@ func selectOutputPath(output, reference string) (string, error) {
 func (o *getOptions) saveFile(command *cobra.Command, archive *client.Client, reference, outputPath string) (result localcopy.FileResult, err error) {
 	ctx, name := command.Context(), filepath.Base(outputPath)
 	if durable.IsStream(outputPath) && outputPath == o.output && !o.selection.isDryRun {
-		stream, err := durable.OpenStream(outputPath)
-		if err != nil {
-			return result, err
-		}
-		result.ReadResult, err = archive.Read(ctx, reference, o.read, stream)
-		return result, errors.Join(err, stream.Close())
+		result.ReadResult, err = runUntilCancelled(ctx, func() (client.ReadResult, error) {
+			stream, err := durable.OpenStream(outputPath)
+			if err != nil {
+				return client.ReadResult{}, err
+			}
+			read, err := archive.Read(ctx, reference, o.read, stream)
+			return read, errors.Join(err, stream.Close())
+		})
+		return result, err
 	}
 	directory, closeDirectory, err := o.openOutputDirectory(filepath.Dir(outputPath))
 	if err != nil {
@@ -256,7 +262,7 @@ func (o *getOptions) saveFile(command *cobra.Command, archive *client.Client, re
 	if o.selection.isDryRun {
 		result.File, err = archive.Resolve(ctx, reference, o.read.Epoch)
 		result.IsUnchanged = err == nil && directory != nil && comparer.IsSaved(ctx, directory, name, result.File)
-		if err == nil && !result.IsUnchanged && result.File.RetiredEpoch != 0 {
+		if err == nil && result.File.RetiredEpoch != 0 {
 			err = &client.RetiredError{File: result.File}
 		}
 		return result, err

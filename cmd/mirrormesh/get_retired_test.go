@@ -79,3 +79,19 @@ func TestFileThatHasTakenThePathOfARetiredDirectoryIsReadable(t *testing.T) {
 		f.run(exitSuccess, append(strings.Fields(command), "survey")...)
 	}
 }
+
+func TestUpdateNamesARetiredFileThatTheCopyHas(t *testing.T) {
+	f := newReaderFixture(t, 1)
+	epoch := fmt.Sprint(f.Publish(map[string][]byte{"survey/interview": {1}, "survey/results": {2}}))
+	f.run(exitSuccess, "get", "-r", "survey", "-o", "copy")
+	f.Source.Retire("personal data", "survey/interview")
+	for _, command := range []string{"get -r survey", "get -r survey --delete", "get -r survey --dry-run", "get survey/interview --dry-run"} {
+		f.checkContains(f.run(exitRetired, append(strings.Fields(command), "--epoch", epoch, "-o", "copy")...), "interview", "personal data")
+	}
+	f.checkTree("copy", map[string][]byte{"interview": {1}, "results": {2}})
+	var output strings.Builder
+	if exitCode := runCommandLine(t.Context(), []string{"verify", "copy", "--as", "survey", "--epoch", epoch, "--json"}, &output, &output); exitCode != exitSuccess {
+		t.Errorf("verify: exitCode=%d, expected 0", exitCode)
+	}
+	f.checkContains(output.String(), `"survey/interview" was retired`, `"retired_count": 1`)
+}

@@ -10,20 +10,50 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/localcopy"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
+// errOutputAppeared means that another process has filled the output directory, possibly from a later epoch, since this one selected its own.
+var errOutputAppeared = errors.New("another process has created the output directory")
+
+// downloadTree locks an existing output directory before it selects the epoch. It creates none for a path that the archive lacks.
 func (o *getOptions) downloadTree(command *cobra.Command, archive *client.Client, directory string) error {
-	ctx := command.Context()
 	directory, err := parseDirectoryArgument(directory)
 	if err != nil {
 		return err
 	}
+	defer func() { o.lock.Release() }()
+	outputPath := cmp.Or(o.output, path.Base(unescapePath(directory)))
+	if info, err := os.Stat(outputPath); err == nil && info.IsDir() && (o.output != "" || directory != "") && !o.selection.isDryRun {
+		if err := o.lockOutput(command, outputPath, unescapePath(directory)); err != nil {
+			return err
+		}
+	}
+	requestedEpoch := o.selection.epoch
+	if err = o.updateTree(command, archive, directory); errors.Is(err, errOutputAppeared) {
+		o.selection.epoch = requestedEpoch
+		err = o.updateTree(command, archive, directory)
+	}
+	return err
+}
+
+func (o *getOptions) lockOutput(command *cobra.Command, outputPath, directory string) (err error) {
+	progress := startProgress(o.selectDiagnostics(command), "Downloading")
+	defer progress.stop()
+	o.lock, err = localcopy.LockTree(command.Context(), outputPath, directory, o.selection.selector, progress)
+	return err
+}
+
+// updateTree selects the epoch, and saves directory as it is there.
+func (o *getOptions) updateTree(command *cobra.Command, archive *client.Client, directory string) error {
+	ctx := command.Context()
 	if o.tree.DeletesExtra {
 		newest, err := archive.Refresh(ctx)
 		if err != nil {
@@ -97,6 +127,16 @@ func (o *getOptions) saveTree(command *cobra.Command, archive *client.Client, fo
 		return localcopy.Summary{}, err
 	}
 	defer closeLocal()
+	if o.lock == nil && !o.selection.isDryRun {
+		if err := o.lockOutput(command, o.output, found.directory); err != nil {
+			return localcopy.Summary{}, err
+		}
+		if !o.lock.IsTreeEmpty() {
+			return localcopy.Summary{}, errOutputAppeared
+		}
+	}
+	o.tree.KeptPaths = o.listKeptPaths()
+	o.tree.Guard = source.NewExcludeGuard(o.selection.options.Excludes, o.output, strings.TrimPrefix(found.directory+"/", "/"))
 	cache := hashcache.Open(findCacheDirectory(), o.output)
 	defer cache.Close()
 	progress := startProgress(o.selectDiagnostics(command), o.selectVerb("Downloading", "Comparing"))
@@ -111,6 +151,26 @@ func (o *getOptions) saveTree(command *cobra.Command, archive *client.Client, fo
 	changes := bufio.NewWriter(command.OutOrStdout())
 	summary, err := tree.Plan(command.Context(), archive, o.tree, func(path string, isDeleted bool) { o.printPlannedChange(changes, path, isDeleted) })
 	return summary, errors.Join(err, changes.Flush())
+}
+
+// listKeptPaths returns the names, in the output directory, of the files that the command itself needs.
+func (o *getOptions) listKeptPaths() (names []string) {
+	if o.lock != nil {
+		names = append(names, o.lock.Name)
+	}
+	archiveFile, _ := o.requireArchiveFile() // The client has opened it.
+	for _, ownPath := range []string{archiveFile, findCacheDirectory(), o.selection.filesFrom} {
+		target, err := filepath.EvalSymlinks(ownPath)
+		if ownPath == "" || err != nil {
+			continue
+		}
+		for _, localPath := range []string{ownPath, target} {
+			if name, isInside := source.FindNameInTree(o.output, localPath); isInside {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 func (o *getOptions) printPlannedChange(output io.Writer, path string, isDeleted bool) {
@@ -129,13 +189,13 @@ func (o *getOptions) saveAndReportTree(command *cobra.Command, archive *client.C
 		return err
 	}
 	o.selection.warnOfUnusedIncludes(command)
-	return o.printSummary(command, found.epoch.Number, o.output, summary)
+	return o.printSummary(command, found.reportEpoch(), o.output, summary)
 }
 
-func (o *getOptions) printSummary(command *cobra.Command, epoch uint64, outputPath string, summary localcopy.Summary) error {
+func (o *getOptions) printSummary(command *cobra.Command, epoch epochReport, outputPath string, summary localcopy.Summary) error {
 	if o.json {
 		return printJSON(command.OutOrStdout(), struct {
-			Epoch    uint64 `json:"epoch"`
+			epochReport
 			Output   string `json:"output"`
 			IsDryRun bool   `json:"dry_run,omitempty"`
 			localcopy.Summary
@@ -148,7 +208,7 @@ func (o *getOptions) printSummary(command *cobra.Command, epoch uint64, outputPa
 	if o.tree.DeletesExtra {
 		printLine(output, "%s %d files that the archive lacks", o.selectVerb("Deleted", "Would delete"), summary.DeletedCount)
 	}
-	printLine(output, "%s %d files of epoch %d in %s: %s %s, %d files already correct", o.selectVerb("Saved", "Would save"), summary.FileCount, epoch,
+	printLine(output, "%s %d files of epoch %d in %s: %s %s, %d files already correct", o.selectVerb("Saved", "Would save"), summary.FileCount, epoch.Epoch,
 		escapeText(outputPath), formatBytes(summary.DownloadedByteCount), o.selectVerb("downloaded and verified", "to download"), summary.UnchangedCount)
 	return nil
 }

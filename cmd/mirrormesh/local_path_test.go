@@ -45,3 +45,13 @@ func TestAbsolutePathLeavesALinkAsTheSystemDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestPathFlagsLeaveALinkAsTheSystemDoes(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err, os.MkdirAll(root+"/scratch/project", 0o700), os.Symlink("scratch/project", root+"/link"))
+	t.Chdir(root + "/link")
+	command, _, err := newRootCommand().Find([]string{"serve"})
+	require.NoError(t, err, command.ParseFlags([]string{"--config", "../config.toml", "--archive", root + "/link/../archive.json"}), resolvePathFlags(command))
+	require.Equal(t, "--config", command.Flag("config").Value.String(), root+"/scratch/config.toml")
+	require.Equal(t, "--archive", command.Flag("archive").Value.String(), root+"/scratch/archive.json")
+}

@@ -42,7 +42,11 @@ func newListCommand(global *globalOptions) *cobra.Command {
 				}
 				retired := retiredWarning{diagnostics: command.ErrOrStderr()}
 				defer retired.printOmittedCount()
-				return printListing(global, command.OutOrStdout(), fmt.Sprintf(`"epoch": %d`, found.epoch.Number), "entries", items, func(item listedItem) string {
+				jsonFields := fmt.Sprintf(`"epoch": %d`, found.epoch.Number)
+				if found.epoch.IsUnconfirmed {
+					jsonFields += `, "unconfirmed": true`
+				}
+				return printListing(global, command.OutOrStdout(), jsonFields, "entries", items, func(item listedItem) string {
 					retired.checkFile(item.File)
 					return item.format(isLong)
 				})

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -67,11 +65,6 @@ A file that is retired, or that no mirror sends, gives an I/O error. The cause i
 
 func runMount(command *cobra.Command, global *globalOptions, version client.SnapshotOptions, config mount.Config) (err error) {
 	ctx := command.Context()
-	if !signal.Ignored(syscall.SIGHUP) { // A closed terminal unmounts too, except under nohup.
-		var stop func()
-		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-		defer stop()
-	}
 	if config.Snapshot, err = config.Cache.OpenSnapshot(ctx, version); err != nil {
 		return err
 	}
@@ -86,13 +79,17 @@ func runMount(command *cobra.Command, global *globalOptions, version client.Snap
 		printLine(command.ErrOrStderr(), "warning: a path that this epoch lacks gives an I/O error unless a confirmed epoch lacks it too; with --epoch=%d it is not found", epoch.Number)
 	}
 	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	mountPoint := config.MountPoint
+	if config.MountPoint, err = makeAbsolute(mountPoint); err != nil {
+		return newUsageError("find the mount point %q: %v", mountPoint, err)
+	}
 	config.OnMounted = func() error {
 		result := struct {
 			Path          string `json:"path"`
 			MountPoint    string `json:"mount_point"`
 			Epoch         uint64 `json:"epoch"`
 			IsUnconfirmed bool   `json:"unconfirmed,omitempty"`
-		}{config.Directory + "/", config.MountPoint, epoch.Number, epoch.IsUnconfirmed}
+		}{config.Directory + "/", mountPoint, epoch.Number, epoch.IsUnconfirmed}
 		return global.printResult(command, result, func(output io.Writer) {
 			printLine(output, "mounted %s of epoch %d at %s", escapeText(result.Path), result.Epoch, escapeText(result.MountPoint))
 		})

@@ -19,6 +19,9 @@ const busyTimeout = 2 * time.Minute
 // findCacheDirectory returns "" if the user has no cache directory.
 func findCacheDirectory() string {
 	if directory := os.Getenv(cacheDirectoryVariable); directory != "" {
+		if resolved, err := resolveParentSegments(directory); err == nil {
+			return resolved
+		}
 		return directory
 	}
 	userDirectory, err := os.UserCacheDir()

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -48,6 +50,7 @@ func (f *publisherFlags) runWithPublisher(command *cobra.Command, global *global
 		return err
 	}
 	global.isOneCommand = true
+	surviveClosedLog() // The command must delete its temporary files.
 	return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 		publisher := archive.NewPublisher(key)
 		publisher.Timeout = f.timeout
@@ -174,6 +177,9 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 		return fmt.Errorf("%s has no file to publish; the archive does not record empty directories", sourcePath)
 	}
 	options := flags.newOptions(tree)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	guardExtraPaths(&options, flags.newExcludeGuard(sourcePath), cancel)
 	if err := flags.checkSourceKeys(ctx, archive, keys); err != nil {
 		return err
 	}
@@ -202,6 +208,9 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	options.OnProgress = func(fileCount int, byteCount int64) { meter.AddDone(int64(fileCount), byteCount) }
 	result, err := publisher.PublishSorted(ctx, files, options)
 	meter.stop()
+	if cause := context.Cause(ctx); errors.Is(cause, source.ErrIneffectiveExclude) {
+		return cause
+	}
 	if err != nil {
 		return err
 	}

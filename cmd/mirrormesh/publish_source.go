@@ -93,7 +93,7 @@ func (f publishFlags) scanSource(ctx context.Context, path string, diagnostics i
 	var keys []source.PrivateKey
 	if tree.IsSingleFile && f.delete {
 		err = newUsageError("--delete needs a directory as SOURCE")
-	} else {
+	} else if err = f.checkExcludes(tree, path); err == nil {
 		keys, err = tree.Scan(ctx)
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
 const archiveVariable = "MIRRORMESH_ARCHIVE"
@@ -93,7 +94,7 @@ func selectExitCode(err error) int {
 		return explicit.exitCode
 	}
 	switch {
-	case errors.Is(err, client.ErrInvalidArgument):
+	case errors.Is(err, client.ErrInvalidArgument), errors.Is(err, source.ErrIneffectiveExclude):
 		return exitUsage
 	case errors.Is(err, client.ErrVerification):
 		return exitVerification
@@ -180,6 +181,10 @@ func trackStart(command *cobra.Command, started *bool) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			*started = true
+			if err := resolvePathFlags(command); err != nil {
+				return err
+			}
+			defer cancelOnHangup(command)()
 			return run(command, arguments)
 		}
 	} else if command.HasParent() && command.Run == nil {

@@ -81,6 +81,16 @@ type selectedFiles struct {
 	close func()
 }
 
+// epochReport has the fields with which JSON output names its epoch.
+type epochReport struct {
+	Epoch         uint64 `json:"epoch"`
+	IsUnconfirmed bool   `json:"unconfirmed,omitempty"`
+}
+
+func (s selectedFiles) reportEpoch() epochReport {
+	return epochReport{s.epoch.Number, s.epoch.IsUnconfirmed}
+}
+
 // locate returns the files at path, where "" is the root. The result is valid, and must be closed, even after an error.
 func (f *selectionFlags) locate(ctx context.Context, archive *client.Client, path string) (selectedFiles, error) {
 	found := selectedFiles{directory: unescapePath(path), selector: f.selector, files: listFiles(), close: func() {}}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -36,6 +37,9 @@ func TestCommandsReportNoAbsenceAndDeleteNothingWithoutConfirmation(t *testing.T
 		t.Errorf("ls known: exitCode=%d output=%q, expected the last certified listing", exitCode, &stdout)
 	}
 	f.checkContains(stderr.String(), "epoch 2 is unconfirmed")
+	for _, command := range []string{"get -r known -o copy", "get known/file --dry-run", "ls known", "du known", "verify copy --as known"} {
+		f.checkContains(f.run(exitSuccess, append(strings.Fields(command), "--json")...), `"unconfirmed": true`)
+	}
 }
 
 func TestGetDoesNotEmptyACopyOfAnEpochThatArrivesLate(t *testing.T) {

@@ -44,7 +44,13 @@ modified, missing, extra or unreadable, and then exits with code 6.`,
 				if err != nil {
 					return err
 				}
-				return printComparison(global, command, found.epoch.Number, comparison)
+				retired := retiredWarning{diagnostics: command.ErrOrStderr()}
+				for _, file := range comparison.Retired {
+					retired.checkFile(&file)
+				}
+				retired.retiredCount = int(comparison.RetiredCount)
+				retired.printOmittedCount()
+				return printComparison(global, command, found.reportEpoch(), comparison)
 			})
 		},
 	}
@@ -75,6 +81,7 @@ func (o *verifyOptions) compare(command *cobra.Command, found selectedFiles, loc
 	if found.file != nil {
 		state, err := comparer.CompareFile(command.Context(), local, name, *found.file)
 		comparison.Record(name, state, err)
+		comparison.RecordRetirement(*found.file)
 		return comparison, context.Cause(command.Context())
 	}
 	progress := startProgress(command.ErrOrStderr(), "Verifying")
@@ -83,16 +90,16 @@ func (o *verifyOptions) compare(command *cobra.Command, found selectedFiles, loc
 	return tree.Compare(command.Context(), !o.ignoreExtra)
 }
 
-func printComparison(global *globalOptions, command *cobra.Command, epoch uint64, comparison localcopy.Comparison) error {
+func printComparison(global *globalOptions, command *cobra.Command, epoch epochReport, comparison localcopy.Comparison) error {
 	result := struct {
-		Epoch uint64 `json:"epoch"`
+		epochReport
 		localcopy.Comparison
 	}{epoch, comparison}
 	err := global.printResult(command, result, func(output io.Writer) {
 		for _, mismatch := range comparison.Mismatches {
 			printLine(output, "%-10s  %s", mismatch.State, escapeText(strings.TrimSuffix(mismatch.Path+": "+mismatch.Error, ": ")))
 		}
-		printLine(output, "%d files match epoch %d", comparison.EqualCount, epoch)
+		printLine(output, "%d files match epoch %d", comparison.EqualCount, epoch.Epoch)
 	})
 	if err == nil && len(comparison.Mismatches) > 0 {
 		err = fmt.Errorf("%w: %d files do not match", client.ErrVerification, len(comparison.Mismatches))

@@ -42,12 +42,25 @@ def _stop_process(process: "subprocess.Popen[bytes]", connections: list[socket.s
         process.wait(EXIT_TIMEOUT_SECONDS)
 
 
+def _read_file_credentials() -> tuple[int, ...]:
+    """Return what decides the owner and the mode of a new file. A bridge keeps those from its start."""
+    if sys.platform == "win32":
+        return ()
+    try:
+        umask = int(Path("/proc/self/status").read_bytes().partition(b"\nUmask:")[2].split()[0], 8)
+    except (OSError, IndexError):
+        umask = os.umask(0o077)  # A file that another thread creates meanwhile is private.
+        os.umask(umask)
+    return os.geteuid(), os.getegid(), umask
+
+
 class Bridge:
     """One child process, which ends when nothing refers to this object. Its methods are thread-safe."""
 
     def __init__(self, flags: tuple[str, ...], archive_digest: bytes = b"") -> None:
         self.archive_digest = archive_digest
         self.is_usable = True
+        self.file_credentials = _read_file_credentials()
         # In its own process group, the child survives a Ctrl-C that only interrupts a statement.
         self.process = subprocess.Popen(
             [BINARY_PATH, "bridge", *flags],
@@ -150,6 +163,9 @@ class Session:
 
     def send_request(self, **request: object) -> Response:
         """The caller closes the response."""
+        if request["operation"] == "save":
+            while (bridge := self._get_bridge()).file_credentials != _read_file_credentials():
+                bridge.is_usable = False
         for _ in range(2):
             bridge = self._get_bridge()
             try:

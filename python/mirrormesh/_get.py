@@ -34,11 +34,20 @@ def plan_downloads(fs: AbstractFileSystem, rpath: Any, lpath: Any, **kwargs: Any
     return planner.pairs
 
 
+def make_absolute(path: str | os.PathLike[str]) -> str:
+    """Like os.path.abspath, but follow a link before the ".." after it, as the system does."""
+    absolute = os.path.join(os.getcwd(), path) if not os.path.isabs(path) else os.fspath(path)
+    parent, separator, rest = (absolute + "/").rpartition("/../")
+    if not separator or os.name == "nt":
+        return os.path.abspath(absolute)
+    return os.path.normpath(os.path.join(os.path.realpath(parent + separator), "./" + rest))
+
+
 def encode_destination(destination: Any) -> str | None:
     """Return the absolute path of destination, or None if it is a file object or not UTF-8."""
     if not isinstance(destination, str | os.PathLike):
         return None
-    path = os.path.join(os.getcwd(), destination)
+    path = make_absolute(destination)
     return path if path.encode(errors="replace") == os.fsencode(path) else None
 
 

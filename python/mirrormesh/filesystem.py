@@ -20,13 +20,16 @@ from mirrormesh._bridge import Session, reraise_callers_timeout
 from mirrormesh._cache_guards import install_cache_guards
 from mirrormesh._chained_url import get_chained_options
 from mirrormesh._file import ArchiveFile
-from mirrormesh._get import encode_destination, finish_downloads, plan_downloads
+from mirrormesh._get import encode_destination, finish_downloads, make_absolute, plan_downloads
 from mirrormesh._output import open_output
 from mirrormesh._response import ABSENCE_RECORD, PATH_RECORD, Response
 from mirrormesh._xarray_guard import install_xarray_guard
 from mirrormesh.errors import RetiredError
 
 MAX_CACHED_ENTRY_COUNT = 50_000
+STORAGE_OPTIONS = ("archive", "epoch", "server", "tag")
+# fsspec and its callers pass these to any file system.
+FSSPEC_OPTIONS = {"asynchronous", "listings_expiry_time", "loop", "max_paths", "use_listings_cache"}
 
 Entry = dict[str, Any]
 Offsets = list[int | None] | int | None
@@ -95,12 +98,14 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         tag: str | None = None,
         **kwargs: Any,
     ) -> None:
+        if unknown_names := sorted(kwargs.keys() - FSSPEC_OPTIONS):
+            raise ValueError(f"unknown storage options {unknown_names}; expected any of {list(STORAGE_OPTIONS)}")
         super().__init__(**kwargs)
         install_xarray_guard(self.protocol)
         archive = archive or os.environ.get("MIRRORMESH_ARCHIVE")
         if not archive:
             raise ValueError("no archive file: pass the storage option archive=FILE or set MIRRORMESH_ARCHIVE")
-        self._archive = os.path.abspath(os.path.expanduser(archive))
+        self._archive = make_absolute(os.path.expanduser(archive))
         self._server = server or ""
         self._flags = (f"--archive={self._archive}", f"--server={self._server}")
         self._entries: dict[str, Entry] = {}  # An epoch never changes, so no entry expires.
@@ -144,7 +149,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         fsspec reuses an outer file system that has equal options, so those of a chained URL name the epoch at once.
         """
         selection = _DefaultSelection()
-        options = get_chained_options(sys._getframe(1), cls.protocol, ("archive", "epoch", "server", "tag"))
+        options = get_chained_options(sys._getframe(1), cls.protocol, STORAGE_OPTIONS)
         if options is not None and "_selection" not in options:
             cls(**options, _selection=selection)
         return {**(options or {}), "_selection": selection}
@@ -341,17 +346,17 @@ class MirrorMeshFileSystem(AbstractFileSystem):
         if isinstance(rpath, str) and isinstance(lpath, str | os.PathLike):
             # The bridge lists a whole directory while it downloads. A callback needs the number of files first.
             is_tree = recursive and maxdepth is None and callback is DEFAULT_CALLBACK
-            is_tree = is_tree and encode_destination(lpath) is not None and self._is_named_directory(rpath)
+            is_tree = is_tree and self._is_named_directory(rpath)
             if is_tree or self._is_literal_name(rpath):
-                lpath = os.path.expanduser(lpath)
-                if (os.path.isdir(lpath) or lpath.endswith(("/", os.sep))) and not rpath.endswith("/"):
-                    lpath = os.path.join(lpath, posixpath.basename(self._strip_protocol(rpath)))
-                if is_tree:
-                    response = self._send_request("save", rpath, destinations=[encode_destination(lpath)])
+                target = os.path.expanduser(lpath)
+                if (os.path.isdir(target) or target.endswith(("/", os.sep))) and not rpath.endswith("/"):
+                    target = os.path.join(target, posixpath.basename(self._strip_protocol(rpath)))
+                if is_tree and (encoded := encode_destination(target)) is not None:
+                    response = self._send_request("save", rpath, destinations=[encoded])
                     finish_downloads(response, save_file, callback.relative_update)
                     return
                 if self.isfile(rpath):
-                    rpath, lpath = [rpath], [lpath]
+                    rpath, lpath = [rpath], [target]
         pairs = plan_downloads(self, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **kwargs)
         callback.set_size(len(pairs))
         directories = {path.rpartition("/")[0] for path, _ in pairs}

@@ -48,7 +48,7 @@ func TestPythonReadsVerifiedBytesOrRaises(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
 	runPython := mesh.installWheel(basePython)
 	runPython("fixtures.py")
-	runPython("-m", "unittest", "test_processes", "test_caches", "test_versions")
+	runPython("-m", "unittest", "test_processes", "test_caches", "test_versions", "test_local_files")
 
 	mesh.require(mesh.SetByzantine("wrong-bytes", mesh.selectNames(0)...))
 	runPython("-m", "unittest", "test_reads")

@@ -35,6 +35,11 @@ func (s Server) saveFiles(ctx context.Context, r request, output io.Writer) erro
 	if expected := max(len(r.Paths), 1); len(r.Destinations) != expected {
 		return fmt.Errorf("%w: destinationCount=%d must be %d", client.ErrInvalidArgument, len(r.Destinations), expected)
 	}
+	for _, destination := range r.Destinations { // Package path would remove "LINK/.." lexically.
+		if !filepath.IsAbs(destination) || strings.Contains(destination+"/", "/../") {
+			return fmt.Errorf(`%w: destination=%q must be absolute, without a ".." segment`, client.ErrInvalidArgument, destination)
+		}
+	}
 	records := &recordOutput{output: output}
 	report := func(kind byte, archivePath, destination string) error {
 		if kind == savedRecord && r.Paths == nil {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
 
 // State is the result of comparing one local file with the manifest.
@@ -34,6 +36,19 @@ type Comparison struct {
 	EqualCount int64 `json:"equal_count"`
 	// Mismatches is sorted by path.
 	Mismatches []Mismatch `json:"mismatches"`
+	// RetiredCount counts the compared files that have been retired since their epoch, and Retired has the first of them.
+	RetiredCount int64         `json:"retired_count,omitempty"`
+	Retired      []client.File `json:"-"`
+}
+
+// RecordRetirement counts file if it is retired.
+func (c *Comparison) RecordRetirement(file client.File) {
+	if file.RetiredEpoch == 0 {
+		return
+	}
+	if c.RetiredCount++; c.RetiredCount <= maxFailureCount {
+		c.Retired = append(c.Retired, file)
+	}
 }
 
 // Record adds the result of [Comparer.CompareFile] for path.
@@ -55,6 +70,7 @@ func (t Tree) Compare(ctx context.Context, findExtra bool) (Comparison, error) {
 	comparison := Comparison{Mismatches: []Mismatch{}}
 	expectedPaths := pathSet{}
 	addExpected := func(target *Target) (bool, error) {
+		comparison.RecordRetirement(target.File) // No other goroutine uses those fields.
 		if findExtra {
 			expectedPaths.addFile(target.Path)
 		}

@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
 )
 
 // DownloadOptions configures [Tree.Download] and [Tree.Plan].
@@ -20,6 +20,10 @@ type DownloadOptions struct {
 	DeletesExtra bool
 	// JobCount, if not 0, bounds the files that are downloaded at once.
 	JobCount int
+	// KeptPaths are never deleted, nor is anything above or under them. They are relative to the tree.
+	KeptPaths []string
+	// Guard refuses to replace or delete a local entry that an exclusion was meant to protect.
+	Guard source.ExcludeGuard
 }
 
 // treeDownload is the state of one call of [Tree.Download] or [Tree.Plan].
@@ -33,13 +37,8 @@ type treeDownload struct {
 }
 
 // Download makes the local copy hold every file, and keeps those that are already correct. It continues after a
-// failed file; the error then names each one. It first waits for an equal download of another process.
+// failed file; the error then names each one. The caller holds the [TreeLock].
 func (t Tree) Download(ctx context.Context, archive *client.Client, options DownloadOptions) (Summary, error) {
-	lock, err := acquireLock(ctx, t.Local, t.formatLockName(), t.Observer)
-	if err != nil {
-		return Summary{}, err
-	}
-	defer lock.release()
 	d := &treeDownload{Tree: t, DownloadOptions: options, archive: archive, report: report{observer: t.Observer}}
 	extras, err := d.planDeletion(ctx)
 	if err != nil {
@@ -85,11 +84,6 @@ func (t Tree) Plan(ctx context.Context, archive *client.Client, options Download
 }
 
 func keepAll(*Target) (bool, error) { return true, nil }
-
-// formatLockName returns a name that downloads of other directories or selections into the same tree do not share.
-func (t Tree) formatLockName() string {
-	return partialPrefix + signing.HashBytes("tree-lock/1", []byte(t.Directory+"\x00"+t.Selector.String())).String()[:32] + lockSuffix
-}
 
 // newNameFilter returns a filter for the sorted listing. It omits each file that would overwrite an earlier one, and adds the others to orphans.
 func (d *treeDownload) newNameFilter(orphans *orphanFinder) func(*Target) (bool, error) {
@@ -172,6 +166,9 @@ func (d *treeDownload) findChangedFiles(ctx context.Context, filter func(*Target
 			} else if err == nil && directory != nil {
 				isUnchanged, err = d.inspectFile(ctx, directory, target)
 			}
+			if isUnchanged && target.File.RetiredEpoch != 0 { // Those who have a copy must learn of the retirement too.
+				err = &client.RetiredError{File: target.File}
+			}
 			switch {
 			case ctx.Err() != nil:
 				err = ctx.Err()
@@ -225,6 +222,9 @@ func (d *treeDownload) inspectFile(ctx context.Context, directory *os.Root, targ
 	}
 	if state, _ := d.Comparer.compareEntry(ctx, directory, name, target.Path, info, target.File); state == Equal {
 		return true, nil
+	}
+	if err := d.Guard.CheckName(target.Path, false); err != nil {
+		return false, err
 	}
 	if d.Comparer.Rehashes {
 		d.Comparer.Cache.Forget(target.Path, info) // A file that cannot be read has kept its entry.

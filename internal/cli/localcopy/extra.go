@@ -112,7 +112,7 @@ func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
 	if !d.DeletesExtra || d.Local == nil {
 		return nil, nil
 	}
-	expected := pathSet{d.formatLockName(): false}
+	expected := pathSet{}
 	for file, err := range d.Files {
 		if err != nil {
 			return nil, err
@@ -123,9 +123,14 @@ func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	extras = slices.DeleteFunc(extras, func(extra extraEntry) bool { return path.Dir(extra.path) == stagingDirectory })
+	extras = slices.DeleteFunc(extras, func(extra extraEntry) bool {
+		return path.Dir(extra.path) == stagingDirectory || d.isKept(extra.path, expected)
+	})
 	for index := range extras {
 		extra := &extras[index]
+		if err := d.Guard.CheckName(extra.path, extra.isDirectory); err != nil {
+			return nil, err
+		}
 		if extra.err == nil && !source.IsPartialName(path.Base(extra.path)) {
 			extra.err = CheckReplaceable(ctx, d.archive, d.Comparer.Cache, d.Local, extra.path, extra.path)
 		}
@@ -134,6 +139,17 @@ func (d *treeDownload) planDeletion(ctx context.Context) ([]extraEntry, error) {
 		}
 	}
 	return extras, nil
+}
+
+// isKept reports whether the local entry name, which the archive lacks, must stay. Version-control data does unless
+// the archive has it too, since publish leaves it out.
+func (d *treeDownload) isKept(name string, expected pathSet) bool {
+	if versionControl := source.FindVersionControl(name); versionControl != "" && !expected[versionControl] {
+		return true
+	}
+	return slices.ContainsFunc(d.KeptPaths, func(kept string) bool {
+		return strings.HasPrefix(name+"/", kept+"/") || strings.HasPrefix(kept, name+"/")
+	})
 }
 
 // deleteExtra deletes every entry that it can. The error names the first maxFailureCount others.

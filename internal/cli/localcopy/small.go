@@ -199,6 +199,11 @@ func reopenFile(directory *os.Root, name string, finishWrites func(*os.File) err
 // commitFile gives file its final name, or removes it if err is not nil.
 func (w *smallFileWriter) commitFile(directory *os.Root, file *smallFile, err error) {
 	target := file.target
+	if err == nil && w.ctx.Err() != nil { // The caller may have started a later download, whose file must stay.
+		if _, statErr := directory.Lstat(path.Base(target.Path)); statErr == nil {
+			err = context.Cause(w.ctx)
+		}
+	}
 	if err == nil {
 		err = convertNameError(renameAndRecord(w.saver.Comparer.Cache, directory, file.partialName, target.Path, target.File))
 	}

@@ -2,6 +2,7 @@ package localcopy
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -130,5 +131,24 @@ func BenchmarkSmallFiles(b *testing.B) {
 				_ = local.Close()
 			}
 		})
+	}
+}
+
+func TestCancelledDownloadReplacesNoFile(t *testing.T) {
+	local, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, local.Close()) }()
+	require.NoError(t, local.WriteFile("existing", []byte("later"), 0o600))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	writer := &smallFileWriter{ctx: ctx, saver: newTestSaver(local, func(*Target, error) {})}
+	for _, name := range []string{"existing", "absent"} {
+		writer.writeFile(&Target{savedFile, name}, bytes.NewReader(savedData))
+	}
+	writer.commitRemaining()
+	for name, expected := range map[string]string{"existing": "later", "absent": string(savedData)} {
+		actual, err := local.ReadFile(name)
+		require.NoError(t, err)
+		require.Equal(t, name, string(actual), expected)
 	}
 }

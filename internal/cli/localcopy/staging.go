@@ -43,6 +43,9 @@ func findFirstNonDirectory(local *os.Root, filePath string) (string, fs.FileInfo
 // checkRemovable returns an error unless the entry at localPath, which the archive has with another type, may be removed.
 // Without DeletesExtra only a link within the tree may be, since that loses nothing.
 func (d *treeDownload) checkRemovable(localPath string, info fs.FileInfo) error {
+	if err := d.Guard.CheckName(localPath, info.IsDir()); err != nil {
+		return err
+	}
 	conflict := "a file, and a directory in the archive"
 	if info.IsDir() {
 		conflict = "a directory, and a file in the archive"

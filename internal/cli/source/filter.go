@@ -72,6 +72,9 @@ func (f Filter) findVersionControl(name string) string {
 	return ""
 }
 
+// FindVersionControl returns the innermost version-control data that name is or is under, or "".
+func FindVersionControl(name string) string { return Filter{}.findVersionControl(name) }
+
 // exclude reports whether filter leaves name out, and records version-control data that it does.
 func (t *Tree) exclude(filter Filter, name string, isDirectory bool) bool {
 	if filter.MatchesPattern(name, isDirectory) {

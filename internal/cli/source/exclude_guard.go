@@ -1,0 +1,119 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// ErrIneffectiveExclude is wrapped by the errors of [ExcludeGuard.CheckName].
+var ErrIneffectiveExclude = errors.New("a pattern does not exclude what it names")
+
+// ExcludeGuard detects a pattern that names an entry without matching it: a local path as a shell completes it, a path
+// in the archive or a bucket, a name with glob characters or in another Unicode normalization, or a comma-separated list.
+// The zero value accepts every name.
+type ExcludeGuard struct {
+	// intended has the other readings of the patterns, and written the pattern that each comes from.
+	intended, written []string
+}
+
+// NewExcludeGuard returns the guard for the patterns of a tree. directory is its local path, or "". Each of prefixes is
+// another name of it, with a trailing slash.
+func NewExcludeGuard(patterns []string, directory string, prefixes ...string) (guard ExcludeGuard) {
+	for _, pattern := range patterns {
+		readings := []string{pattern}
+		// A pattern that names an entry from the top of the tree is meant that way.
+		if _, err := os.Lstat(directory + "/" + pattern); directory == "" || err != nil {
+			readings = listReadings(pattern, directory, prefixes)
+		}
+		for _, reading := range readings {
+			for _, glob := range []string{reading, escapeBrackets(reading)} {
+				for _, intended := range []string{glob, norm.NFC.String(glob), norm.NFD.String(glob)} {
+					if intended != pattern && !slices.Contains(guard.intended, intended) && (Filter{Patterns: []string{intended}}).Validate() == nil {
+						guard.intended, guard.written = append(guard.intended, intended), append(guard.written, pattern)
+					}
+				}
+			}
+		}
+	}
+	return guard
+}
+
+// escapeBrackets escapes the glob characters that do not match themselves.
+var escapeBrackets = strings.NewReplacer(`\`, `\\`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`).Replace
+
+// listReadings returns the patterns that the author of pattern may have meant.
+func listReadings(pattern, directory string, prefixes []string) (readings []string) {
+	spellings := []string{pattern, filepath.ToSlash(strings.TrimSpace(pattern))}
+	for part := range strings.SplitSeq(pattern, ",") {
+		if part != pattern && !strings.Contains(pattern, "{") {
+			spellings = append(spellings, strings.TrimSpace(part))
+		}
+	}
+	for _, spelling := range spellings {
+		readings = append(readings, spelling)
+		if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(spelling, "~/") { // A shell does not expand --exclude=~/NAME.
+			spelling = filepath.ToSlash(home) + spelling[1:]
+		}
+		if name, isInside := FindNameInTree(directory, spelling); isInside {
+			readings = append(readings, "/"+name)
+		}
+		for _, prefix := range prefixes {
+			if name, hasPrefix := strings.CutPrefix(spelling, prefix); hasPrefix && prefix != "" {
+				readings = append(readings, "/"+name)
+			}
+		}
+	}
+	return readings
+}
+
+// IsEmpty reports whether CheckName accepts every name.
+func (g ExcludeGuard) IsEmpty() bool { return len(g.intended) == 0 }
+
+// CheckName fails if a pattern was probably meant to match name, which none matches.
+func (g ExcludeGuard) CheckName(name string, isDirectory bool) error {
+	for index, intended := range g.intended {
+		if (Filter{Patterns: g.intended[index : index+1]}).MatchesPattern(name, isDirectory) {
+			return fmt.Errorf("%w: --exclude=%q does not match %q, since it is one glob, relative to the top of the tree and compared byte by byte; pass --exclude=%q",
+				ErrIneffectiveExclude, g.written[index], name, intended)
+		}
+	}
+	return nil
+}
+
+// FindNameInTree returns the slash-separated name, in the tree at directory, of localPath, which need not exist.
+// It follows links until the path has entered the tree, and none after that. The tree itself is not inside.
+func FindNameInTree(directory, localPath string) (name string, isInside bool) {
+	workingDirectory, err := os.Getwd()
+	resolve := func(relative string) (string, error) {
+		if !filepath.IsAbs(relative) {
+			relative = workingDirectory + "/" + relative // filepath.Join would remove a ".." that follows a link.
+		}
+		return filepath.EvalSymlinks(relative)
+	}
+	root, rootErr := resolve(directory)
+	if directory == "" || err != nil || rootErr != nil {
+		return "", false
+	}
+	localPath = filepath.ToSlash(localPath) + "/"
+	for end := range len(localPath) + 1 {
+		if (end == 0 && filepath.IsAbs(localPath)) || (end > 0 && localPath[end-1] != '/') || strings.Contains("/"+localPath[end:], "/../") {
+			continue
+		}
+		resolved, err := resolve(localPath[:end])
+		if err != nil {
+			break
+		}
+		if relative, err := filepath.Rel(root, resolved); err == nil && filepath.IsLocal(relative) {
+			name = path.Join(filepath.ToSlash(relative), localPath[end:])
+			return name, name != "."
+		}
+	}
+	return "", false
+}
