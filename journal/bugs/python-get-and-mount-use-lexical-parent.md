@@ -1,0 +1,19 @@
+# Python's `fs.get` and `mount` used another directory for a path with `..`
+
+**Found by** a model tester: `clients/python-get-overwrites-other-directory` and `clients/mount-uses-lexical-parent`. `fs.get` replaced the reader's files beside the link, and `mount` mounted the wrong directory.
+
+**Cause.** The bridge, `mount` and the storage option `archive` removed `LINK/..` lexically, as [`get` once did](get-output-follows-lexical-parent.md). So did the users of `--config`, `--keys` and `MIRRORMESH_CACHE`.
+
+**Fix.** Python resolves a path up to its last `..`, and the bridge refuses any other. The root command resolves every flag that is one local path, and `mount` its mount point.
+
+Three suspicions of that tester about `fs.get` were right too:
+
+| Symptom | Fix |
+|---|---|
+| Files had the umask and the user from the bridge's start | A download starts a new bridge if those have changed |
+| A directory name that the bridge cannot encode sent the files to the working directory | Python saves them itself |
+| A cancelled download still renamed its queued files over those of a later one | After a cancellation it replaces no file |
+
+**Tests.** `test_local_files.py`, `TestPathFlagsLeaveALinkAsTheSystemDoes` and `TestCancelledDownloadReplacesNoFile`.
+
+**Cost.** One read of the umask for each `fs.get`.
