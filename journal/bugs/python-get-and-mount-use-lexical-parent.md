@@ -14,6 +14,9 @@ Three suspicions of that tester about `fs.get` were right too:
 | A directory name that the bridge cannot encode sent the files to the working directory | Python saves them itself |
 | A cancelled download still renamed its queued files over those of a later one | After a cancellation it replaces no file |
 
-**Tests.** `test_local_files.py`, `TestPathFlagsLeaveALinkAsTheSystemDoes` and `TestCancelledDownloadReplacesNoFile`.
+The test of the second found a further loss. With a callback or `maxdepth`, `fs.get("survey", DIRECTORY, recursive=True)` wrote into DIRECTORY itself, over its files,
+since fsspec drops the name of a top-level directory. Every form now writes `DIRECTORY/survey`.
+
+**Tests.** Those of `test_local_files.py` and `TestCancelledDownloadReplacesNoFile` failed without the fix. `TestPathFlagsLeaveALinkAsTheSystemDoes` covers the flags.
 
 **Cost.** One read of the umask for each `fs.get`.

@@ -344,18 +344,20 @@ class MirrorMeshFileSystem(AbstractFileSystem):
                 self.get_file(path, destination, callback=child, **kwargs)
 
         if isinstance(rpath, str) and isinstance(lpath, str | os.PathLike):
-            # The bridge lists a whole directory while it downloads. A callback needs the number of files first.
-            is_tree = recursive and maxdepth is None and callback is DEFAULT_CALLBACK
-            is_tree = is_tree and self._is_named_directory(rpath)
-            if is_tree or self._is_literal_name(rpath):
+            is_directory = recursive and self._is_named_directory(rpath)
+            if is_directory or self._is_literal_name(rpath):
                 target = os.path.expanduser(lpath)
                 if (os.path.isdir(target) or target.endswith(("/", os.sep))) and not rpath.endswith("/"):
                     target = os.path.join(target, posixpath.basename(self._strip_protocol(rpath)))
+                # The bridge lists a whole directory while it downloads. A callback needs the number of files first.
+                is_tree = is_directory and maxdepth is None and callback is DEFAULT_CALLBACK
                 if is_tree and (encoded := encode_destination(target)) is not None:
                     response = self._send_request("save", rpath, destinations=[encoded])
                     finish_downloads(response, save_file, callback.relative_update)
                     return
-                if self.isfile(rpath):
+                if is_directory:  # fsspec would put the contents of a top-level directory directly into lpath.
+                    rpath, lpath = rpath.rstrip("/") + "/", target
+                elif self.isfile(rpath):
                     rpath, lpath = [rpath], [target]
         pairs = plan_downloads(self, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **kwargs)
         callback.set_size(len(pairs))

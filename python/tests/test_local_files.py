@@ -17,6 +17,7 @@ class LocalFileTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         publish_files("local", CONTENTS)
+        publish_files("\u00e9t\u00e9", CONTENTS)
 
     def setUp(self) -> None:
         directory = tempfile.TemporaryDirectory()
@@ -44,12 +45,17 @@ class LocalFileTest(unittest.TestCase):
         self.assertEqual(stat.S_IMODE((self.root / "private/README").stat().st_mode), 0o600)
 
     def test_get_saves_a_directory_whose_name_the_bridge_cannot_encode(self) -> None:
-        publish_files("\u00e9t\u00e9", CONTENTS)
         self.addCleanup(os.chdir, os.getcwd())
         os.chdir(self.root / "scratch")
         with mock.patch("mirrormesh._get.os.fsencode", lambda path: os.fspath(path).encode("latin-1")):
             self.fs.get("\u00e9t\u00e9", str(self.root), recursive=True)
         self.assertEqual((self.root / "\u00e9t\u00e9/README").read_bytes(), b"archive")
+
+    def test_get_with_a_callback_keeps_the_name_of_a_top_level_directory(self) -> None:
+        write_files(self.root, {"README": b"own"})
+        self.fs.get("local", str(self.root), recursive=True, callback=fsspec.Callback())
+        self.assertEqual((self.root / "README").read_bytes(), b"own")
+        self.assertEqual((self.root / "local/README").read_bytes(), b"archive")
 
     def test_unknown_storage_option_is_refused(self) -> None:
         with self.assertRaisesRegex(ValueError, "epochs"):

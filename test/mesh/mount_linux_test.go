@@ -110,7 +110,7 @@ func TestMountStopsAtASignalAndRestartsAfterACrash(t *testing.T) {
 	mesh := startMeshForMount(t, 1)
 	file, mountPoint := mesh.publish("surveys", 1, dataset.FixedSize(100))[0], t.TempDir()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT} {
-		process := mesh.startMount("", mountPoint)
+		process := mesh.startMount("/", mountPoint)
 		open, err := os.Open(filepath.Join(mountPoint, file.Path))
 		mesh.require(err)
 		t.Cleanup(func() { _ = open.Close() })
@@ -123,7 +123,7 @@ func TestMountStopsAtASignalAndRestartsAfterACrash(t *testing.T) {
 			mesh.requireUnmounted(mountPoint)
 		}
 	}
-	process := mesh.startMount("", mountPoint)
+	process := mesh.startMount("/", mountPoint)
 	mesh.runClient("fusermount3", "-u", mountPoint)
 	mesh.require(process.Wait())
 
@@ -181,7 +181,7 @@ func TestMountUnderLoadReturnsNoWrongByteDuringFaults(t *testing.T) {
 	files := append(mesh.publish("large", 4, dataset.FixedSize(8<<20)), mesh.publish("small", 300, dataset.MixedSizes)...)
 	mesh.waitForHolders(files, mesh.policy.HolderTarget(7))
 	mountPoint := t.TempDir()
-	mesh.startMount("", mountPoint, "--cache", "16MiB") // It holds a third of the files.
+	mesh.startMount("/", mountPoint, "--cache", "16MiB") // It holds a third of the files.
 	ctx, stopReaders := context.WithCancel(mesh.newContext())
 	readers, ctx := errgroup.WithContext(ctx)
 	defer func() {
@@ -238,7 +238,7 @@ func TestMountUnderLoadReturnsNoWrongByteDuringFaults(t *testing.T) {
 func TestCachedFileNeedsNoRequestToTheMount(t *testing.T) {
 	mesh := startMeshForMount(t, 1)
 	file, mountPoint := mesh.publish("surveys", 1, dataset.FixedSize(100))[0], t.TempDir()
-	process := mesh.startMount("", mountPoint).Process
+	process := mesh.startMount("/", mountPoint).Process
 	readFile := func() error {
 		data, err := os.ReadFile(filepath.Join(mountPoint, file.Path))
 		return errors.Join(err, checkContent(file, data))
