@@ -109,7 +109,7 @@ SOURCE may be s3://BUCKET/PREFIX, which is read with your AWS configuration. --u
 	command.Flags().BoolVar(&flags.keepExtra, "keep-extra", false, "keep the paths under PATH that SOURCE lacks")
 	command.Flags().StringArrayVar(&flags.filter.Patterns, "exclude", nil, "leave out, and never delete, what matches the glob `PATTERN`; may be repeated")
 	command.Flags().BoolVar(&flags.filter.IncludesVersionControl, "include-vcs", false, "publish version-control directories such as .git too")
-	command.Flags().BoolVar(&flags.allowPrivateKeys, "allow-private-keys", false, "publish private keys, except those of this archive")
+	command.Flags().BoolVar(&flags.allowPrivateKeys, "allow-private-keys", false, "publish private keys, except those of this archive, and files that are nested too deeply to search")
 	command.Flags().BoolVar(&flags.allowPurged, "allow-purged", false, "publish content that is retired, even if the admins have purged it")
 	command.Flags().BoolVar(&flags.allowRetired, "allow-retired", false, "make the bytes of retired files public again")
 	command.Flags().BoolVar(&flags.restore, "restore", false, "upload every unchanged file to each ranked holder that lacks it")
@@ -183,6 +183,10 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if err := flags.checkSourceKeys(ctx, archive, keys); err != nil {
 		return err
 	}
+	unsearchedCount, err := flags.checkKeyCoverage(tree, command.ErrOrStderr())
+	if err != nil {
+		return err
+	}
 	var log outcomes.Log
 	defer log.Close()
 	if global.json || flags.certificateFile != "" { // Only those name every file.
@@ -233,7 +237,7 @@ func runPublish(command *cobra.Command, global *globalOptions, flags publishFlag
 	if tree.IsSingleFile {
 		files(func(file client.SourceFile, _ error) bool { publishedPath = file.Path; return false })
 	}
-	return printPublication(command, global, publication{result, publishedPath, flags.tag, flags.dryRun, tree.ByteCount}, &log)
+	return printPublication(command, global, publication{result, publishedPath, flags.tag, flags.dryRun, tree.ByteCount, unsearchedCount}, &log)
 }
 
 // publication is the outcome of publish or revert.
@@ -243,6 +247,8 @@ type publication struct {
 	path, tag string
 	isDryRun  bool
 	byteCount int64
+	// unsearchedCount files were not searched to their end for private keys.
+	unsearchedCount int
 }
 
 func printPublication(command *cobra.Command, global *globalOptions, result publication, log *outcomes.Log) error {
@@ -257,6 +263,9 @@ func printPublication(command *cobra.Command, global *globalOptions, result publ
 	if result.Epoch.Time.IsZero() {
 		epochLine = fmt.Sprintf("Epoch %d; another publisher has changed these paths since", result.Epoch.Number)
 		delete(summary, "manifest_root")
+	}
+	if result.unsearchedCount > 0 {
+		summary["unsearched_count"] = result.unsearchedCount
 	}
 	if result.Room != nil {
 		summary["room"] = result.Room

@@ -151,6 +151,21 @@ func (f publishFlags) checkSourceKeys(ctx context.Context, archive *client.Clien
 	return errors.Join(refusals[:min(len(refusals), maxPrintedFileCount)]...)
 }
 
+// checkKeyCoverage names the files that were not searched to their end, and returns their number. It refuses one that is no ordinary data.
+func (f publishFlags) checkKeyCoverage(tree *source.Tree, diagnostics io.Writer) (unsearchedCount int, _ error) {
+	listed, unsearchedCount, err := tree.ListUnsearched(maxPrintedFileCount)
+	for _, file := range listed {
+		if file.Coverage == source.CoverageTooDeep && !f.allowPrivateKeys {
+			return 0, fmt.Errorf("%q has too many levels of compression for the search for private keys; pass --exclude or --allow-private-keys", file.Name)
+		}
+		printLine(diagnostics, "warning: %q was not searched to its end for private keys: its compressed data is too large, or in another format than gzip and zip", file.Name)
+	}
+	if unsearchedCount > len(listed) {
+		printLine(diagnostics, "warning: %d more files were not searched to their end", unsearchedCount-len(listed))
+	}
+	return unsearchedCount, err
+}
+
 // isMemberKey includes revoked publishers, and removed operators and servers.
 func isMemberKey(members *client.Membership, key signing.PublicKey) bool {
 	_, isServer := members.FindServer(key)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"compress/gzip"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -84,4 +85,21 @@ func TestChecksumListRefusesALinkToAnExcludedFile(t *testing.T) {
 			t.Errorf("pattern=%q: openSource = %v, expected isRefused=%t", pattern, err, isRefused)
 		}
 	}
+}
+
+func TestPublishReportsFilesThatItCannotSearchAndRefusesDeepNesting(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.writeSourceFiles(map[string]string{"source/data.xz": "\xfd7zXZ\x00data"})
+	f.checkContains(f.planPublication(exitSuccess, "source", "--as", "new", "--json"), `"unsearched_count": 1`)
+	nested := "data"
+	for range 9 {
+		var output strings.Builder
+		writer := gzip.NewWriter(&output)
+		_, err := writer.Write([]byte(nested))
+		require.NoError(t, err, writer.Close())
+		nested = output.String()
+	}
+	f.writeSourceFiles(map[string]string{"source/nested.gz": nested})
+	f.checkContains(f.planPublication(exitFailure, "source", "--as", "new"), `"nested.gz" has too many levels`)
+	f.planPublication(exitSuccess, "source", "--as", "new", "--allow-private-keys")
 }

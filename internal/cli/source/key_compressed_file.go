@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/bzip2"
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"github.com/klauspost/compress/zstd"
@@ -29,14 +30,23 @@ func (s *keyScanner) scanCompressedFile() error {
 	compressed := io.NewSectionReader(s.file, 0, s.file.Size())
 	switch {
 	case bytes.HasPrefix(magic, []byte(bzip2Magic)):
-		return s.scanExpanded(io.LimitReader(bzip2.NewReader(compressed), maxBzip2Bytes), 0)
+		expanded := &io.LimitedReader{R: bzip2.NewReader(compressed), N: maxBzip2Bytes}
+		err := s.scanExpanded(expanded, 0)
+		if expanded.N == 0 {
+			s.limitCoverage(CoveragePartial)
+		}
+		return err
 	case string(magic) == zstandardMagic, binary.LittleEndian.Uint32(magic)&^0xf == skippableFrameMagic:
 		decoder, err := zstd.NewReader(bufio.NewReader(compressed), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstandardWindowBytes))
 		if err != nil {
 			return err
 		}
 		defer decoder.Close()
-		return s.scanExpanded(decoder, 0)
+		err = s.scanExpanded(decoder, 0)
+		if _, decodeErr := decoder.Read(make([]byte, 1)); !errors.Is(decodeErr, io.EOF) { // As for a larger window, or a dictionary.
+			s.limitCoverage(CoveragePartial)
+		}
+		return err
 	}
 	return nil
 }

@@ -30,8 +30,18 @@ const (
 
 var compressedReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, scanBufferBytes) }}
 
+// canExpand reports whether the search may decompress more bytes at depth, and otherwise records that it is incomplete.
 func (s *keyScanner) canExpand(depth int) bool {
-	return depth < maxCompressionDepth && s.expandedBytes[depth] < maxExpandedBytes
+	if depth >= maxCompressionDepth {
+		s.limitCoverage(CoverageTooDeep)
+		return false
+	}
+	excessBytes := int64(s.expandedBytes[depth]) - maxExpandedBytes
+	if excessBytes < 0 || (s.isArchive[depth] && excessBytes/maxArchiveRatio < s.file.Size()) {
+		return true
+	}
+	s.limitCoverage(CoveragePartial)
+	return false
 }
 
 // scanCompressed searches the gzip streams and deflated zip members at any offset of stream, which is at depth.
@@ -147,7 +157,7 @@ func openGzipStreams(compressed *lookaheadReader) (io.Reader, error) {
 	return streams, streams.openNext()
 }
 
-// expansionReader ends once the file has yielded maxExpandedBytes from depth.
+// expansionReader ends once the file has reached its limit at depth.
 type expansionReader struct {
 	scanner  *keyScanner
 	expanded io.Reader

@@ -16,7 +16,7 @@ const (
 	// It applies separately to the members of an outermost zip file and to the rest of the file.
 	maxExpandedBytes = 256 << 20
 	// maxCompressionDepth bounds the compressed streams around a key.
-	maxCompressionDepth = 4
+	maxCompressionDepth = 8
 	// maxKeyHeaderBytes bounds the first delimiter of a key, with its escapes.
 	maxKeyHeaderBytes = 100
 	scanBufferBytes   = 4 * maxScannedKeyBytes
@@ -35,6 +35,9 @@ type keyScanner struct {
 	isFound map[string]bool
 	// expandedBytes is indexed by the depth of the compressed bytes, so that an inner stream cannot end the search of an outer one.
 	expandedBytes [maxCompressionDepth]int
+	// isArchive has the same index, and is set where maxArchiveRatio applies.
+	isArchive [maxCompressionDepth]bool
+	coverage  KeyCoverage
 }
 
 func newKeyScanner(file io.ReaderAt, size int64) *keyScanner {
@@ -47,7 +50,7 @@ func (s *keyScanner) scanContents(contents io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if err := s.scanText(contents, func(raw io.Reader) error { return s.scanCompressed(io.LimitReader(raw, dataOffset), 0) }); err != nil {
+	if err := s.scanText(contents, 0, func(raw io.Reader) error { return s.scanCompressed(io.LimitReader(raw, dataOffset), 0) }); err != nil {
 		return err
 	}
 	clear(s.expandedBytes[:]) // An embedded zip file must not exhaust the limits for the data after it.
@@ -64,14 +67,14 @@ func (s *keyScanner) scanContents(contents io.Reader) error {
 
 // scanStream searches stream, which is inside depth compressed streams.
 func (s *keyScanner) scanStream(stream io.Reader, depth int) error {
-	return s.scanText(stream, func(raw io.Reader) error { return s.scanCompressed(raw, depth) })
+	return s.scanText(stream, depth, func(raw io.Reader) error { return s.scanCompressed(raw, depth) })
 }
 
 // scanText searches every byte of stream, also those that decode reads: a decoder consumes the text after a truncated stream.
-func (s *keyScanner) scanText(stream io.Reader, decode func(raw io.Reader) error) error {
+func (s *keyScanner) scanText(stream io.Reader, depth int, decode func(raw io.Reader) error) error {
 	buffer, _ := scanBuffers.Get().(*[scanBufferBytes]byte)
 	defer scanBuffers.Put(buffer)
-	text := &textScanner{scanner: s, window: buffer[:0]}
+	text := &textScanner{scanner: s, window: buffer[:0], depth: depth}
 	raw := io.TeeReader(stream, text)
 	if err := decode(raw); err != nil {
 		return err
@@ -127,8 +130,12 @@ func (s *keyScanner) scanAfterZip(members []*zip.File) error {
 func (s *keyScanner) scanZip(members []*zip.File) error {
 	slices.SortFunc(members, func(left, right *zip.File) int { return cmp.Compare(left.UncompressedSize64, right.UncompressedSize64) })
 	for _, member := range members {
-		if !s.canExpand(0) {
+		if s.isArchive[0] = member.UncompressedSize64 <= maxSmallMemberBytes; !s.canExpand(0) {
 			break
+		}
+		const encryptedFlag = 1
+		if member.Flags&encryptedFlag != 0 || (member.Method != zip.Store && member.Method != zip.Deflate) {
+			s.limitCoverage(CoveragePartial)
 		}
 		expanded, err := member.Open()
 		if err == nil {
@@ -146,6 +153,9 @@ type textScanner struct {
 	scanner *keyScanner
 	// window has a capacity of scanBufferBytes.
 	window []byte
+	// depth is the number of compressed streams around the bytes.
+	depth             int
+	hasStarted, isTar bool
 }
 
 func (t *textScanner) Write(data []byte) (int, error) {
@@ -161,6 +171,7 @@ func (t *textScanner) Write(data []byte) (int, error) {
 
 // scanPrefix adds the keys that start before limit, and removes those bytes from the window.
 func (t *textScanner) scanPrefix(limit int) {
+	t.inspectFormats(limit)
 	t.scanner.scanWindow(t.window, limit)
 	if bytes.Contains(t.window, []byte(utf16Keyword)) {
 		t.scanner.scanWindow(selectEvenBytes(t.window), limit/2)

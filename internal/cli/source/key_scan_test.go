@@ -17,7 +17,6 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -63,13 +62,15 @@ func encodeTar(t *testing.T, members fstest.MapFS) string {
 	return output.String()
 }
 
-func TestKnownIssueKeyBeyondTheSearchDepthIsMissed(t *testing.T) {
+func TestKeyAtAnyDepthIsFoundOrItsFileIsTooDeep(t *testing.T) {
 	contents := testKey
-	for range maxCompressionDepth + 1 {
+	for depth := 1; depth <= maxCompressionDepth+2; depth++ {
 		contents = encodeGzip(t, contents+strings.Repeat("\n", 10_000)) // The padding prevents a stored block.
+		scanner := scanForKeys(t, contents, 0)
+		if isTooDeep := scanner.coverage == CoverageTooDeep; isTooDeep != (depth >= maxCompressionDepth) || (!isTooDeep && len(scanner.blocks) != 1) {
+			t.Errorf("depth=%d: coverage=%d keyCount=%d", depth, scanner.coverage, len(scanner.blocks))
+		}
 	}
-	keyCount := countKeys(t, contents)
-	knownissue.ExpectFailure(t, keyCount > 0, "keyCount=%d", keyCount)
 }
 
 func TestKeyInNestedContainersIsFound(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +18,10 @@ import (
 )
 
 // keyScanVersion must rise whenever the search finds more keys, so that cached files are searched again.
-const keyScanVersion = 1
+const keyScanVersion = 2
+
+// partialScanFlag is added to the cached version for [CoveragePartial].
+const partialScanFlag = 0x80
 
 // Scan gives each file its hashes, compares it with its checksums, and searches it for private keys, in one read.
 // It skips a file that it has scanned before, or that is unchanged since the cache got its hashes.
@@ -32,6 +36,9 @@ func (t *Tree) Scan(ctx context.Context) (keys []PrivateKey, _ error) {
 		}
 		if len(file.PrivateKeys) > 0 {
 			t.hasKeys.Store(true)
+		}
+		if file.KeyCoverage != CoverageComplete {
+			t.hasUnsearched.Store(true)
 		}
 		t.options.reportScanned(1, 0)
 		return t.files.set(file.Name, file)
@@ -90,18 +97,21 @@ func isUsable(facts hashcache.Facts, file File, options Options) bool {
 	isUnproven := func(expected checksum) bool {
 		return expected.Algorithm != "sha256" || !bytes.Equal(expected.Digest, facts.SHA256[:])
 	}
-	return !options.Rehashes && facts.KeyScanVersion == keyScanVersion && !slices.ContainsFunc(file.Checksums, isUnproven)
+	return !options.Rehashes && facts.KeyScanVersion&^partialScanFlag == keyScanVersion && !slices.ContainsFunc(file.Checksums, isUnproven)
 }
 
 func useCached(file *File, facts hashcache.Facts, options Options) {
 	file.BLAKE3, file.SHA256 = facts.BLAKE3, facts.SHA256
+	if facts.KeyScanVersion&partialScanFlag != 0 {
+		file.KeyCoverage = CoveragePartial
+	}
 	options.reportScanned(0, file.Size)
 }
 
 // scanContents reads file from contents, and fills in its hashes and keys. Only a zip, bzip2 or Zstandard
 // file above blockBytes needs more than its first and last bytes from random.
 func scanContents(ctx context.Context, file *File, contents io.Reader, random io.ReaderAt, options Options) (hashcache.Facts, error) {
-	scanner := newKeyScanner(random, file.Size)
+	scanner := newKeyScanner(cancellableReader{ctx, random}, file.Size)
 	consumers := []consumer{
 		scanner.scanContents,
 		func(contents io.Reader) error {
@@ -141,8 +151,12 @@ func scanContents(ctx context.Context, file *File, contents io.Reader, random io
 		}
 	}
 	facts := hashcache.Facts{BLAKE3: file.BLAKE3, SHA256: file.SHA256}
-	if file.PrivateKeys = scanner.blocks; len(file.PrivateKeys) == 0 {
+	switch file.PrivateKeys, file.KeyCoverage = scanner.blocks, scanner.coverage; {
+	case len(file.PrivateKeys) > 0:
+	case file.KeyCoverage == CoverageComplete:
 		facts.KeyScanVersion = keyScanVersion
+	case file.KeyCoverage == CoveragePartial:
+		facts.KeyScanVersion = keyScanVersion | partialScanFlag
 	}
 	return facts, nil
 }
@@ -175,6 +189,19 @@ func computeSHA256(contents io.Reader) (digest signing.Hash, _ error) {
 type discardedTree struct{}
 
 func (discardedTree) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
+
+// cancellableReader fails like a file once ctx has ended, which ends the search of a large archive.
+type cancellableReader struct {
+	ctx    context.Context
+	source io.ReaderAt
+}
+
+func (r cancellableReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := context.Cause(r.ctx); err != nil {
+		return 0, &fs.PathError{Op: "read", Err: err}
+	}
+	return r.source.ReadAt(buffer, offset)
+}
 
 // reportingReader passes the size of each read to [Options.OnScanned].
 type reportingReader struct {

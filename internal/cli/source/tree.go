@@ -39,6 +39,7 @@ type File struct {
 	BLAKE3, SHA256 signing.Hash
 	// PrivateKeys are PEM blocks.
 	PrivateKeys [][]byte
+	KeyCoverage KeyCoverage
 	// Checksums are those that a checksum list or a bag's manifests state.
 	Checksums []checksum
 	// Fingerprint is that from before the last read.
@@ -68,8 +69,8 @@ type Tree struct {
 	names   nameIndex
 	options Options
 	origin  origin
-	// hasKeys is set once a file has PrivateKeys.
-	hasKeys atomic.Bool
+	// hasKeys is set once a file has PrivateKeys, and hasUnsearched once one has incomplete KeyCoverage.
+	hasKeys, hasUnsearched atomic.Bool
 }
 
 // origin reads the files of a [Tree]. It is safe for concurrent use.
