@@ -54,13 +54,17 @@ func (g *ingester) CheckOwnCopy(object content.Object) (isIntact bool, _ error) 
 	return err == nil, err
 }
 
-// hasIntactSample verifies the last group of object, and random ones, against its ID.
+// hasIntactSample verifies the last group of object, and random ones, against its ID. No sample suffices
+// for a file that something has written since it was stored: a faulty program can do that on every holder.
 func hasIntactSample(store *objectstore.Store, object content.Object) bool {
 	reader, err := store.Open(object)
 	if err != nil {
 		return false
 	}
 	defer func() { _ = reader.Close() }() // Read-only.
+	if objectstore.IsWrittenAfterTree(reader) {
+		return false
+	}
 	chunkCount := content.ChunkCount(object.Size)
 	_, err = content.ProveChunk(reader, reader.Tree(), object.ID, object.Size, chunkCount-1)
 	for count := min(maxSampleCount, object.Size/protocol.MaxFullyCheckedSize); count > 0 && err == nil; count-- {

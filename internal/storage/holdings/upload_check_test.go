@@ -9,10 +9,12 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -84,4 +86,32 @@ func TestCheckOfALargeObjectVerifiesASample(t *testing.T) {
 	if result, err := signing.Decode[protocol.UploadResult](response.Body.Bytes()); err != nil || !slices.Equal(result.Missing, []uint32{1, 2, 3}) {
 		t.Errorf("status=%d result=%+v, expected the indexes 1 to 3", response.Code, result)
 	}
+}
+
+// checkSlightlyDamagedObject changes one byte of 3 stored objects, gives each the modification time that shiftTime returns,
+// and reports whether a check finds all of them.
+func checkSlightlyDamagedObject(t *testing.T, shiftTime func(time.Time) time.Time) (isFound bool) {
+	h := newHarness(t).start()
+	objects := h.publish(3, protocol.MaxFullyCheckedSize+1)
+	for _, object := range objects {
+		path := h.formatPath("objects", object)
+		info, statErr := os.Stat(path)
+		data, err := os.ReadFile(path)
+		require.NoError(t, statErr, err)
+		data[0]++
+		require.NoError(t, os.WriteFile(path, data, 0o600), os.Chtimes(path, time.Time{}, shiftTime(info.ModTime())))
+	}
+	response := h.postWithQuery(protocol.CheckParameter, bytes.NewReader(h.encodeUpload(h.archive.PublisherKey, h.newOffer(objects...))))
+	result, err := signing.Decode[protocol.UploadResult](response.Body.Bytes())
+	require.NoError(t, err)
+	return len(result.Missing) == len(objects)
+}
+
+func TestCheckHashesALargeObjectThatWasWrittenSinceItWasStored(t *testing.T) {
+	require.Equal(t, "isFound", checkSlightlyDamagedObject(t, func(time.Time) time.Time { return time.Now().Add(time.Second) }), true)
+}
+
+func TestKnownIssueCheckMissesDecayOutsideItsSample(t *testing.T) {
+	isFound := checkSlightlyDamagedObject(t, func(stored time.Time) time.Time { return stored })
+	knownissue.ExpectFailure(t, isFound, "isFound=%t", isFound)
 }

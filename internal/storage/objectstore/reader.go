@@ -84,6 +84,13 @@ func (r *Reader) File() *os.File {
 // GetDiskPath returns the directory of the disk that r reads.
 func GetDiskPath(r *Reader) string { return r.file.disk.directory }
 
+// IsWrittenAfterTree reports whether the file of r may have been written since the store hashed it. The store writes an object's tree last.
+func IsWrittenAfterTree(r *Reader) bool {
+	data, dataErr := r.file.Stat()
+	tree, treeErr := r.file.disk.Stat(formatPath(treesName, r.object.ID))
+	return dataErr != nil || treeErr != nil || data.ModTime().After(tree.ModTime())
+}
+
 // Tree returns the object's outboard tree. The first read opens its file or, for a small object,
 // computes it; that read fails with [content.ErrMismatch] if the object's bytes are damaged.
 func (r *Reader) Tree() io.ReaderAt { return (*treeReader)(r) }
