@@ -42,6 +42,7 @@ A file that is retired, or that no mirror sends, gives an I/O error. The cause i
 			if config.OutageTimeout < 0 {
 				return newUsageError("--outage-timeout=%v must not be negative", config.OutageTimeout)
 			}
+			config.WaitsForNames = !command.Flags().Changed("outage-timeout")
 			if err := mount.CheckSupport(); err != nil {
 				return err
 			}
@@ -59,7 +60,7 @@ A file that is retired, or that no mirror sends, gives an I/O error. The cause i
 	addCacheFlag(command, &size)
 	flags := command.Flags()
 	flags.BoolVar(&config.AllowsOtherUsers, "allow-other", false, "let every user of this machine read the mount; without root, /etc/fuse.conf needs user_allow_other")
-	flags.DurationVar(&config.OutageTimeout, "outage-timeout", time.Minute, "how long a request is repeated while no mirror answers, before its I/O error")
+	flags.DurationVar(&config.OutageTimeout, "outage-timeout", time.Minute, "how long a request is repeated while no mirror answers, before its I/O error; unless it is given, lookups and listings wait without limit")
 	return command
 }
 

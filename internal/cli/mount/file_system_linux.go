@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"sync"
@@ -68,8 +69,8 @@ func (f *fileSystem) Init(server *fuse.Server) {
 
 // runRequest repeats request while no mirror answers, and converts its error. A signal to the caller, which closes
 // interrupt, ends only that wait: programs do not expect EINTR from a disk that works.
-func (f *fileSystem) runRequest(interrupt <-chan struct{}, name string, request func() error) fuse.Status {
-	deadline := time.Now().Add(f.config.OutageTimeout)
+func (f *fileSystem) runRequest(interrupt <-chan struct{}, name string, timeout time.Duration, request func() error) fuse.Status {
+	deadline := time.Now().Add(timeout)
 	for retryCount := 0; ; retryCount++ {
 		err := request()
 		if err == nil {
@@ -91,11 +92,19 @@ func (f *fileSystem) runRequest(interrupt <-chan struct{}, name string, request 
 	}
 }
 
+// getNameTimeout returns the timeout of a lookup or a listing.
+func (f *fileSystem) getNameTimeout() time.Duration {
+	if f.config.WaitsForNames {
+		return math.MaxInt64
+	}
+	return f.config.OutageTimeout
+}
+
 // Lookup finds a retired file or directory too, though no listing has it, so that the error comes from reading it.
 // Programs take any failure of stat for absence, and Zarr then returns zeros for the chunk.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, baseName string, out *fuse.EntryOut) fuse.Status {
 	name := path.Join(f.nodes.get(header.NodeId).name, baseName)
-	return f.runRequest(interrupt, name, func() error {
+	return f.runRequest(interrupt, name, f.getNameTimeout(), func() error {
 		info, err := f.config.Snapshot.Stat(name)
 		switch retired, isRetired := errors.AsType[*client.RetiredError](err); {
 		case err == nil:
@@ -164,7 +173,7 @@ func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return 
 func (f *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	opened := f.nodes.get(input.NodeId)
 	buffer = buffer[:max(0, min(int64(input.Size), opened.file.Size-int64(input.Offset)))]
-	status := f.runRequest(interrupt, opened.name, func() error {
+	status := f.runRequest(interrupt, opened.name, f.config.OutageTimeout, func() error {
 		_, err := f.config.Cache.ReadAt(f.ctx, opened.file, buffer, int64(input.Offset))
 		return err
 	})
@@ -189,7 +198,7 @@ func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, input *fuse.ReadIn, 
 	open.mutex.Lock()
 	defer open.mutex.Unlock()
 	if !open.isListed {
-		status := f.runRequest(interrupt, name, func() (err error) {
+		status := f.runRequest(interrupt, name, f.getNameTimeout(), func() (err error) {
 			open.children, err = f.config.Snapshot.ReadDir(name)
 			return err
 		})

@@ -27,6 +27,8 @@ type Config struct {
 	AllowsOtherUsers bool
 	// OutageTimeout is how long a request is repeated while no mirror answers it.
 	OutageTimeout time.Duration
+	// WaitsForNames exempts lookups and listings from OutageTimeout. Programs take their errors for absence.
+	WaitsForNames bool
 	// PollInterval is the time between two checks for retired files. It must be positive.
 	PollInterval time.Duration
 	// Logger receives the cause of each I/O error, which errno cannot carry.

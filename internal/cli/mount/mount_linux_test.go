@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -34,7 +35,7 @@ func generateBytes(size int) []byte {
 }
 
 // startMount mounts directory of the newest epoch until the test ends or stop is called.
-func startMount(t *testing.T, mesh *apitest.Mesh, directory string, outageTimeout time.Duration) (mountPoint string, stop func() error) {
+func startMount(t *testing.T, mesh *apitest.Mesh, directory string, outageTimeout time.Duration, edits ...func(*Config)) (mountPoint string, stop func() error) {
 	t.Helper()
 	if err := CheckSupport(); err != nil {
 		t.Skip(err)
@@ -53,10 +54,14 @@ func startMount(t *testing.T, mesh *apitest.Mesh, directory string, outageTimeou
 	var serveErr error
 	go func() {
 		defer close(ended)
-		serveErr = Serve(ctx, Config{
+		config := Config{
 			Archive: archive, Cache: cache, Snapshot: snapshot, Directory: directory, MountPoint: mountPoint, OutageTimeout: outageTimeout,
 			PollInterval: 20 * time.Millisecond, Logger: slog.New(slog.DiscardHandler), OnMounted: func() error { close(mounted); return nil },
-		})
+		}
+		for _, edit := range edits {
+			edit(&config)
+		}
+		serveErr = Serve(ctx, config)
 	}()
 	stop = func() error {
 		cancel()
@@ -222,6 +227,7 @@ func TestOutageDelaysARequestAndHidesNoFile(t *testing.T) {
 	mesh.Publish(files)
 	failingMount, _ := startMount(t, mesh, "", 0)
 	waitingMount, _ := startMount(t, mesh, "", time.Minute)
+	defaultMount, _ := startMount(t, mesh, "", 0, func(config *Config) { config.WaitsForNames = true })
 	var isDown atomic.Bool
 	isDown.Store(true)
 	mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
@@ -230,17 +236,19 @@ func TestOutageDelaysARequestAndHidesNoFile(t *testing.T) {
 		}
 		honest.ServeHTTP(writer, request)
 	})
-	delayed := make(chan struct{})
-	go func() {
-		defer close(delayed)
-		checkContent(t, waitingMount, "directory/1500", []byte{1})
-	}()
+	var delayed sync.WaitGroup
+	delayed.Go(func() { checkContent(t, waitingMount, "directory/1500", []byte{1}) })
+	delayed.Go(func() {
+		if _, err := os.Stat(defaultMount + "/directory/1500"); err != nil {
+			t.Errorf("stat: err=%v, expected it to outlast the outage", err)
+		}
+	})
 	checkReadError(t, failingMount, "directory/1500", syscall.EIO)
 	if _, err := os.ReadDir(failingMount + "/directory"); !errors.Is(err, syscall.EIO) {
 		t.Errorf("list: err=%v, expected EIO", err)
 	}
 	isDown.Store(false)
-	<-delayed
+	delayed.Wait()
 	checkContent(t, failingMount, "directory/1500", []byte{1})
 }
 
