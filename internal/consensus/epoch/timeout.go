@@ -14,9 +14,9 @@ const (
 	maxGrowthCount = 12
 	// transferBytesPerSecond is the uplink that the timeout of a large proposal assumes.
 	transferBytesPerSecond = 8 << 20
-	// A large proposal that times out multiplies the transfer time by 8, up to 2^maxCongestionShift
-	// and maxTransferAllowance, which bounds what a Byzantine proposer gains by naming a large size.
-	// Each stalled round of an epoch multiplies the result by 1.5, so that even slower links make progress.
+	// A large proposal that times out despite its transfer allowance doubles that, up to 2^maxCongestionShift times and
+	// maxTransferAllowance. So a lost or withheld change set costs little more than the last one that was tried.
+	// Each stalled round of an epoch multiplies that limit by 1.5, so that even slower links make progress.
 	maxCongestionShift   = 8
 	maxTransferAllowance = 40 * time.Second
 	// replicatedRoundCount is the number of stalled rounds after which [Config.IsReplicating] has no effect,
@@ -70,7 +70,7 @@ func (m *Machine) getTransferAllowance() time.Duration {
 		return 0
 	}
 	allowance := 2 * time.Duration(m.getRelayGroupSize()) * getTransferTime(m.round.proposal.changeSetBytes)
-	return m.growTimeout(min(allowance<<m.congestionShift, maxTransferAllowance))
+	return min(allowance<<m.congestionShift, m.growTimeout(maxTransferAllowance))
 }
 
 // getRoundDeadline returns the time at which this voter signs a timeout of an active round. Its own work
@@ -88,11 +88,16 @@ func (m *Machine) getRoundDeadline() time.Duration {
 		// It grows linearly: 130 times a long build would make one lost message stall the round for half an hour.
 		workAllowance := min(round.workTime, m.maxBuildTime) * time.Duration(2+m.stalledCount) / 2
 		return deadline + workAllowance + min(m.getTransferAllowance(), maxHolderAllowanceCount*m.getRoundTimeout())
-	case round.hasLargeProposal() && m.stalledCount < replicatedRoundCount && m.config.IsReplicating != nil && m.config.IsReplicating():
+	case round.hasLargeProposal() && m.expectsReplicas():
 		return deadline
 	default:
 		return deadline + m.getTransferAllowance()
 	}
+}
+
+// expectsReplicas reports whether the round allows no time for the transfer of a change set, since its changes have been replicated.
+func (m *Machine) expectsReplicas() bool {
+	return m.stalledCount < replicatedRoundCount && m.config.IsReplicating != nil && m.config.IsReplicating()
 }
 
 // isAwaitingWitnesses reports whether a sole voter has locked in this round. No later round would bring its witnesses back.
@@ -297,16 +302,17 @@ func (m *Machine) receiveEntry(message *Message) error {
 }
 
 func (m *Machine) enterRound(entry *certificate.Quorum, isAggregator bool) {
+	if m.round.hasLargeProposal() && m.lock.Rank() <= m.round.number && !m.round.timeout.isAbandoned && !m.isProposerDisconnected() {
+		if m.effects.IsCongested = true; !m.expectsReplicas() {
+			m.congestionShift = min(m.congestionShift+1, maxCongestionShift)
+		}
+	}
 	// A round that other voters ended before its proposal says nothing about this voter's timeout.
 	if m.round.timeout.isExpired || m.round.proposal != nil {
 		m.stalledCount++
 	}
 	if m.round.timeout.isSkipped {
 		m.skippedCount++
-	}
-	if m.round.hasLargeProposal() && m.lock.Rank() <= m.round.number && !m.round.timeout.isAbandoned && !m.isProposerDisconnected() {
-		m.congestionShift = min(m.congestionShift+3, maxCongestionShift)
-		m.effects.IsCongested = true
 	}
 	m.round = roundState{number: entry.Round + 1, entry: entry, startedAt: m.now, timerStartedAt: m.now}
 	m.votes.setRound(m.round.number)

@@ -50,6 +50,7 @@ type failStopFS struct {
 	waitingCount atomic.Int32
 	// hasCreatedFile is set before the last List of an opening, which has then created its log.
 	hasCreatedFile atomic.Bool
+	accesses       accessTracker
 }
 
 // IsDiskFull reports whether new epochs wait for free space. It does not block.
@@ -59,6 +60,7 @@ func (l *Ledger) IsDiskFull() bool {
 
 // modify runs operation unless the database has failed, and reports whether it succeeded.
 func (f *failStopFS) modify(operation func() error) bool {
+	defer f.accesses.beginAccess().Add(-1)
 	var isWaiting bool
 	defer func() {
 		if isWaiting {
@@ -164,6 +166,7 @@ func (f *failStopFile) Write(data []byte) (int, error) {
 // runOnce is for a sync, which is never retried: after a failed one the kernel may have dropped
 // the dirty pages, and a second would succeed without writing them.
 func (f *failStopFile) runOnce(operation func() error) error {
+	defer f.fileSystem.accesses.beginAccess().Add(-1)
 	if failure := f.fileSystem.failure; failure.get() == nil {
 		if err := operation(); err != nil {
 			_ = failure.set(fmt.Errorf("sync the ledger: %w", err))

@@ -18,6 +18,7 @@ func (f *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	if strings.HasPrefix(f.PathBase(name), "OPTIONS-") {
 		return vfs.NewMemFile(nil), nil // It holds no data, and each opening writes another.
 	}
+	defer f.accesses.beginAccess().Add(-1)
 	file, err := f.FS.Open(name, options...)
 	isBlob := strings.HasSuffix(name, ".blob")
 	if err == nil && isBlob {
@@ -26,7 +27,7 @@ func (f *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 		}
 	}
 	if err == nil {
-		return file, nil
+		return trackedFile{file, &f.accesses}, nil
 	}
 	isMissingTable := errors.Is(err, fs.ErrNotExist) && strings.HasSuffix(name, ".sst")
 	if classified := classifyReadError(fmt.Errorf("file %s: %w", name, err)); (isBlob || isMissingTable) && NeedsRecovery(classified) {

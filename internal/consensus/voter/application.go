@@ -17,6 +17,21 @@ import (
 // maxHeaderTimeOffset bounds the difference between a new header's time and [Config.Now].
 const maxHeaderTimeOffset = 2 * time.Minute
 
+// maxStagedEntryTime is what a proposer may need to commit one staged operation: four times the usual.
+const maxStagedEntryTime = 120 * time.Microsecond
+
+// computeMaxBuildTime returns the time for the end of the largest stage of parent. An epoch ends only one.
+func computeMaxBuildTime(parent *ledger.State) time.Duration {
+	if parent.Header.StagedCount == 0 {
+		return 0
+	}
+	operationCount, err := changeset.MeasureLargestStage(parent.Table)
+	if err != nil { // A build would report it.
+		operationCount = parent.Header.StagedCount
+	}
+	return time.Duration(operationCount) * maxStagedEntryTime
+}
+
 // job is work that runs off the event loop. Its other fields are valid once isDone returns true.
 type job struct {
 	done     chan struct{}

@@ -77,7 +77,9 @@ func (s *Service) watchDisk(ctx context.Context) {
 	var checkCount int
 	for wakeup.SleepUntilTick(ctx, diskCheckInterval) == nil {
 		checkCount++
-		if sequence := s.loopSequence.Load(); sequence != lastSequence || sequence%2 == 1 {
+		// The commit of a large epoch may compute for longer, on a disk that works.
+		isComputing := !s.config.Ledger.PollPendingAccess() && s.isCommitting.Load()
+		if sequence := s.loopSequence.Load(); sequence != lastSequence || sequence%2 == 1 || isComputing {
 			lastSequence, checkCount = sequence, 0
 		}
 		s.isLoopBlocked.Store(checkCount >= maxStepCheckCount)

@@ -8,11 +8,17 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport/transporttest"
 )
 
 // unwritableFS fails or blocks each write of the voting state while isFailing is set.
@@ -101,4 +107,39 @@ func TestStandbyTakesOverFromVoterWithDiskFailure(t *testing.T) {
 		}
 		c.waitUntil("the standby votes", takeoverDelay, isStandbyVoting)
 	})
+}
+
+func TestLongCommitIsADiskFailureOnlyIfTheDiskHangs(t *testing.T) {
+	for _, isDiskSlow := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var isArmed atomic.Bool
+			blockOnce := func(isDisk bool) {
+				if isDisk == isDiskSlow && isArmed.CompareAndSwap(true, false) {
+					time.Sleep(time.Minute)
+				}
+			}
+			c := &cluster{t: t, archive: membershiptest.New(1, 1), mesh: transporttest.NewMesh()}
+			c.servers = []*server{c.newServer()}
+			// A commit reads the clock while it uses no file, which stands for its computation.
+			c.servers[0].ledger = ledgertest.OpenDirectory(t, c.archive, "/ledger", ledger.Options{
+				Now: func() time.Time { blockOnce(false); return time.Now() },
+				FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpFileSyncData {
+						blockOnce(true)
+					}
+					return nil
+				})),
+			}).Ledger
+			c.start(0)
+			defer c.close()
+			c.saveFile(0, 10*time.Minute)
+			synctest.Wait()
+			isArmed.Store(true)
+			c.waitUntil("a commit begins", 10*time.Minute, func() bool { return !isArmed.Load() })
+			time.Sleep(30 * time.Second)
+			if err := c.servers[0].GetDiskError(); (err != nil) != isDiskSlow || !c.servers[0].isCommitting.Load() {
+				t.Errorf("isDiskSlow=%t: GetDiskError() = %v with isCommitting=%t", isDiskSlow, err, c.servers[0].isCommitting.Load())
+			}
+		})
+	}
 }

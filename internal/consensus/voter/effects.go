@@ -117,7 +117,9 @@ func (s *Service) commitDecision(decision epoch.Decision) {
 	}
 	set, err := s.application.decodeSet(decision.ChangeSet)
 	if err == nil {
+		s.isCommitting.Store(true)
 		err = s.config.Ledger.Commit(decision.Certificate, set)
+		s.isCommitting.Store(false)
 	}
 	if decision.From == s.key && isSoleVoter && err == nil {
 		s.notifySubmitters(decision)

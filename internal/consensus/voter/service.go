@@ -35,9 +35,6 @@ import (
 // StateDirectoryName is the subdirectory of [Config.DataDirectory] that holds the voting state.
 const StateDirectoryName = "voter"
 
-// maxStagedEntryTime is what a proposer may need to commit one staged operation: four times the usual.
-const maxStagedEntryTime = 120 * time.Microsecond
-
 // ErrStopped is returned by calls on a service whose Run has returned.
 var ErrStopped = publicerror.Errorf("the voter service has stopped")
 
@@ -195,6 +192,8 @@ type Service struct {
 	// loopSequence increases when the event loop starts or stops waiting, so it is even during a step.
 	loopSequence  atomic.Uint64
 	isLoopBlocked atomic.Bool
+	// isCommitting is set while the event loop is in [ledger.Ledger.Commit].
+	isCommitting atomic.Bool
 
 	// The remaining fields belong to the event loop.
 	machine     *epoch.Machine
@@ -354,7 +353,7 @@ func (s *Service) followLedger() {
 		s.pool.removeIf(func(entry *poolEntry) bool { return entry.isLocal && s.isRejected(entry) })
 		s.perform(s.machine.Advance(s.getElapsed(), epoch.Parent{
 			Epoch: current.Header.Epoch, Voters: current.Voters, Witnesses: current.Members.Witnesses, Age: age,
-			AggregationKeys: current.Checkpoint().AggregationKeys, MaxBuildTime: time.Duration(current.Header.StagedCount) * maxStagedEntryTime,
+			AggregationKeys: current.Checkpoint().AggregationKeys, MaxBuildTime: computeMaxBuildTime(current),
 		}))
 		if s.pool.hasLocalEntry() {
 			s.wake()

@@ -161,6 +161,15 @@ func listStages(table manifest.Table, prefix string) (stages []Stage, _ error) {
 	return stages, err
 }
 
+// MeasureLargestStage returns the highest number of operations that a stage of table has.
+func MeasureLargestStage(table manifest.Table) (operationCount uint64, _ error) {
+	stages, err := listStages(table, StagePrefix)
+	for _, stage := range stages {
+		operationCount = max(operationCount, stage.Contents.OperationCount)
+	}
+	return operationCount, err
+}
+
 // findStage returns the stage with id, which is empty if the table lacks it.
 func findStage(table manifest.Table, id StageID) (Stage, error) {
 	row, ok, err := table.Get(id.formatKey())

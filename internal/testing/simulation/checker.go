@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -19,8 +18,8 @@ const maxSlowRoundCount = 20
 // checker holds every signature that has left an honest process.
 type checker struct {
 	votes map[voteSlot][]certificate.Vote
-	// committers has a bit for each server that committed a header in a round.
-	committers map[roundHeader]uint64
+	// committers has the servers that committed a header in a round.
+	committers map[roundHeader]indexSet
 	// certifiable holds, by epoch, the header for which a certificate could be assembled.
 	certifiable map[uint64]signing.Hash
 	savedFiles  []uint8
@@ -38,7 +37,7 @@ type roundHeader struct {
 }
 
 func newChecker() checker {
-	return checker{votes: map[voteSlot][]certificate.Vote{}, committers: map[roundHeader]uint64{}, certifiable: map[uint64]signing.Hash{}}
+	return checker{votes: map[voteSlot][]certificate.Vote{}, committers: map[roundHeader]indexSet{}, certifiable: map[uint64]signing.Hash{}}
 }
 
 // fail ends the schedule. Beyond the fault limit, that is a violation only of NoSelfEvidence.
@@ -82,9 +81,9 @@ func (w *world) checkVote(p *process, vote certificate.Vote) {
 	}
 	// The adversary is assumed to add its own commits, so a withheld certificate counts too.
 	key := roundHeader{vote.Round, vote.HeaderHash}
-	w.checker.committers[key] |= 1 << p.serverIndex
+	w.checker.committers[key] = w.checker.committers[key].withIndex(p.serverIndex)
 	voters := w.chain[vote.Epoch-1].state.voters
-	if signerCount := bits.OnesCount64(w.checker.committers[key]) + len(w.adversary.listOwnVoters(voters)); 3*signerCount > 2*len(voters) {
+	if signerCount := w.checker.committers[key].countIndexes() + len(w.adversary.listOwnVoters(voters)); 3*signerCount > 2*len(voters) {
 		w.checkAgreement(vote.Epoch, vote.HeaderHash)
 	}
 }
@@ -107,19 +106,19 @@ func (w *world) checkCommit(committed block, decision epoch.Decision) {
 	number := committed.header.Epoch
 	w.checkAgreement(number, committed.hash)
 	parent := w.chain[number-1].state
-	var signingOperators, votingOperators uint64
+	var signingOperators, votingOperators indexSet
 	for _, voter := range parent.voters {
-		votingOperators |= 1 << w.archive.operatorIndexes[w.archive.serverIndexes[voter]]
+		votingOperators = votingOperators.withIndex(w.archive.operatorIndexes[w.archive.serverIndexes[voter]])
 	}
 	for index, voter := range parent.voters {
 		if decision.Certificate.Commits.Aggregate.HasSigner(uint32(index)) {
-			signingOperators |= 1 << w.archive.operatorIndexes[w.archive.serverIndexes[voter]]
+			signingOperators = signingOperators.withIndex(w.archive.operatorIndexes[w.archive.serverIndexes[voter]])
 		}
 	}
 	for _, share := range decision.Certificate.Commits.Signatures {
-		signingOperators |= 1 << w.archive.operatorIndexes[w.archive.serverIndexes[parent.voters[share.VoterIndex]]]
+		signingOperators = signingOperators.withIndex(w.archive.operatorIndexes[w.archive.serverIndexes[parent.voters[share.VoterIndex]]])
 	}
-	if 3*bits.OnesCount64(signingOperators) <= 2*bits.OnesCount64(votingOperators) {
+	if 3*signingOperators.countIndexes() <= 2*votingOperators.countIndexes() {
 		w.fail(OperatorQuorum, "epoch=%d is certified by operators %b of %b", number, signingOperators, votingOperators)
 	}
 	if number <= w.getNewestEpoch() || w.isOver {

@@ -271,7 +271,11 @@ func (p *process) BuildProposal(allowEmpty bool, _ int) (certificate.Header, []b
 	if !ok {
 		return header, nil, epoch.ErrNoProposal
 	}
-	return header, changeSet, p.runJob(signing.Hash{0: byte(p.machine.Position().Round)}, changeSet)
+	err := p.runJob(signing.Hash{0: byte(p.machine.Position().Round)}, changeSet)
+	if err == nil && p.world.scenario.hasFullChangeSets {
+		changeSet = append(changeSet, make([]byte, epoch.MaxChangeSetBytes-len(changeSet))...)
+	}
+	return header, changeSet, err
 }
 
 // CheckProposal implements [epoch.Application].

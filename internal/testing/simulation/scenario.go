@@ -32,6 +32,8 @@ type scenario struct {
 	changes   []changeKind
 	// hasLargeChangeSets sends change sets through relays.
 	hasLargeChangeSets bool
+	// hasFullChangeSets gives each one the largest size.
+	hasFullChangeSets bool
 	// hasWrongSuspicion makes each process suspect live voters for the whole schedule.
 	hasWrongSuspicion bool
 	// hasCorruption makes the Byzantine operators change random fields of their messages.

@@ -54,7 +54,11 @@ func (s *script) waitUntil(description string, isDone func() bool) {
 
 // submitEverywhere gives a change to every voter at once, with no retry.
 func (s *script) submitEverywhere(c change) {
-	s.pending = append(s.pending, &pendingChange{change: c, knownTo: ^uint64(0)})
+	entry := &pendingChange{change: c}
+	for serverIndex := range s.archive.ServerKeys {
+		entry.knownTo = entry.knownTo.withIndex(serverIndex)
+	}
+	s.pending = append(s.pending, entry)
 	for _, p := range s.processes {
 		p.wake()
 	}

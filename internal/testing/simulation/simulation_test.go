@@ -127,6 +127,10 @@ func TestOverloadSchedulesResumeWithIdleVoters(t *testing.T) {
 	runSchedules(t, 300, (*Simulator).RunOverloadSchedule, "epochs after a round change", "crash")
 }
 
+func TestBulkSchedulesResumeWithTheQuorum(t *testing.T) {
+	runSchedules(t, 24, (*Simulator).RunBulkSchedule, "quorum cut off", "proposer stopped", "slow build or check")
+}
+
 func TestRecoverySchedulesLoseNoHistoryUnattended(t *testing.T) {
 	runSchedules(t, 300, (*Simulator).RunRecoverySchedule, "machines restored", "recovery", "recovery without the log",
 		"decision: import", "decision: follow", "decision: await acceptance", "decision: halt")

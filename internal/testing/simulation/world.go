@@ -47,8 +47,8 @@ type block struct {
 // pendingChange is a change that its submitter retries until it is certified or rejected.
 type pendingChange struct {
 	change
-	// knownTo has a bit for each server whose pool holds the change.
-	knownTo uint64
+	// knownTo has the servers whose pools hold the change.
+	knownTo indexSet
 }
 
 func (s *Simulator) newWorld(seed uint64, scenario scenario) *world {
@@ -166,7 +166,7 @@ func (w *world) submit(c change) {
 		}
 		for _, p := range w.processes {
 			if w.isHealed || w.drawChance(0.6) {
-				entry.knownTo |= 1 << p.serverIndex
+				entry.knownTo = entry.knownTo.withIndex(p.serverIndex)
 			}
 			if w.isHealed || w.drawChance(0.6) {
 				w.runAfter(w.drawDelay(), p.wake)
@@ -187,7 +187,7 @@ func (w *world) removeDecidedChanges() {
 func (w *world) buildProposal(parent block, serverIndex int, unixMilli int64, allowEmpty bool) (certificate.Header, []byte, bool) {
 	var pool []change
 	for _, entry := range w.pending {
-		if entry.knownTo>>serverIndex&1 == 1 {
+		if entry.knownTo.hasIndex(serverIndex) {
 			pool = append(pool, entry.change)
 		}
 	}
