@@ -174,7 +174,7 @@ func (c *meshClock) updateWithoutMajority(members *membership.Membership) {
 	if !hasThirdClock || c.hasSamplingTimedOut() {
 		storeMedian(&c.offset, offsets)
 	}
-	if hasThirdClock && len(offsets) == 2 && len(members.VoterSet()) == 2 {
+	if len(offsets) == 2 && len(members.VoterSet()) == 2 {
 		// A retirement that is dated in the past would shorten the retention period.
 		offsets = []time.Duration{slices.Max(offsets)}
 	}

@@ -93,6 +93,7 @@ func TestHeaderTimeOfOneOrTwoVoters(t *testing.T) {
 		"one of two is ahead":                {2, []int{0, 5, 0}, 0, 0},
 		"two agree against the non-voters":   {2, []int{0, 0, 9, 9, 9}, 9 * time.Hour, 0},
 		"one is behind, with no third clock": {2, []int{0, -4, offline}, -2 * time.Hour, 0},
+		"one of two operators is behind":     {2, []int{0, -4}, -2 * time.Hour, 0},
 		"one is ahead, with no third clock":  {2, []int{0, 4, offline}, 2 * time.Hour, 4 * time.Hour},
 	} {
 		runInBubble(t, name, func(t *testing.T) {
