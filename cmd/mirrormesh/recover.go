@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type recoveryReport struct {
 	// MissingSignatures is empty when the recovery can start.
 	MissingSignatures string `json:"missing_signatures,omitempty"`
 	IsStarted         bool   `json:"started"`
+	// ArchiveFile names the new generation. It is written once the recovery has started.
+	ArchiveFile string `json:"archive_file,omitempty"`
 }
 
 func newRecoverCommand(global *globalOptions) *cobra.Command {
@@ -171,10 +174,20 @@ func (f recoveryFlags) signRecovery(command *cobra.Command, global *globalOption
 		}
 	}
 	report = newRecoveryReport(result)
+	if result.IsStarted {
+		report.ArchiveFile = filepath.Join(filepath.Dir(path), recoveredArchiveName)
+		if err := saveRecoveredArchive(server, result.File, report.ArchiveFile); err != nil {
+			printLine(command.ErrOrStderr(), "warning: %v; run `mirrormesh recover sign` again to write an archive file of the new generation", err)
+			report.ArchiveFile = ""
+		}
+	}
 	return global.printResult(command, report, func(output io.Writer) {
 		switch {
 		case report.IsStarted:
 			printLine(output, "Started at epoch %d. Have every other voter that was restored sign too, and any that halts accept.", report.FirstEpoch)
+			if report.ArchiveFile != "" {
+				printLine(output, "Give %s to each server and reader that does not follow by itself.", escapeText(report.ArchiveFile))
+			}
 		case report.MissingSignatures != "":
 			printLine(output, "Not started: %s\nHave %s signed with `mirrormesh recover sign`.", report.MissingSignatures, escapeText(path))
 			if result.File.First.Recovery.Record.UsesOperatorKeys {

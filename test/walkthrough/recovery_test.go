@@ -47,6 +47,27 @@ mirrormesh admin address https://second.example.edu --key keys/admin.key`)
 	m.runScript("mirrormesh admin settings", "second.example.edu")
 }
 
+func TestTheAdminsClientFollowsARecoveryThatLosesARotationOfTheAdmins(t *testing.T) {
+	t.Parallel()
+	m := newSoleServer(t)
+	m.startServer()
+	m.waitForState("verified")
+	m.runScript(`echo before > before; mirrormesh publish before --as before --key etc/publisher.key`)
+	m.stopServer()
+	m.runScript("tar -cf backup.tar -C etc/data .")
+	m.startServer()
+	m.waitUntil("curl --fail http://127.0.0.1:8470/files/before")
+	m.runScript(`mirrormesh admin rotate "$(mirrormesh keygen second-admin.key)" --threshold 1 --key etc/admin.key --key second-admin.key
+mirrormesh operator invite "$MIRRORMESH_ARCHIVE"`)
+	m.stopServer()
+	m.runScript("rm -rf etc/data/*; tar -xf backup.tar -C etc/data")
+	m.startServer()
+	m.waitUntil("curl --fail http://127.0.0.1:8472/healthz")
+	m.runScript(`mirrormesh recover --key etc/admin.key`, "Give recovered-archive.json")
+	m.waitUntil(`mirrormesh operator invite invitation.json --json | grep '"epoch": 10000000000'`)
+	m.waitUntil(`MIRRORMESH_CACHE=other-cache mirrormesh get before --archive recovered-archive.json -o - | grep before`)
+}
+
 func TestTheOnlyServerIsRestoredFromABackupThatWasTakenWhileItRan(t *testing.T) {
 	t.Parallel()
 	m := newSoleServer(t)

@@ -165,6 +165,7 @@ func (s *Service) applyDecision(state *ledger.State, own certificate.Position, p
 	case certificate.AwaitAcceptance, certificate.Halt:
 		if isNew, err := s.halts.record(own.Header.Epoch, decision, chain); isNew {
 			s.logger.Error("halting", "error", errors.Join(s.halts.check(own.Header.Epoch), err), "server", peer, "proof", s.halts.path)
+			wakeup.Signal(s.halted)
 		}
 	case certificate.Report:
 		// Only members are recorded, which bounds the map.
@@ -235,13 +236,16 @@ func (s *Service) watchGeneration(ctx context.Context) {
 	}
 }
 
+func (s *Service) getComparisonInterval() time.Duration {
+	return min(time.Duration(len(s.ledger.Current().Voters))*comparisonIntervalPerVoter, s.ledger.Genesis().Policy.EpochInterval)
+}
+
 // comparePeers compares with each peer whose later epoch the ledger has refused, and periodically
 // with a random one: no hint reveals a fork whose epoch numbers have passed the archive's.
 func (s *Service) comparePeers(ctx context.Context) {
 	timer := time.NewTimer(isolatedStartDelay) // An earlier comparison would delay the start.
 	defer timer.Stop()
 	for {
-		interval := min(time.Duration(len(s.ledger.Current().Voters))*comparisonIntervalPerVoter, s.ledger.Genesis().Policy.EpochInterval)
 		select {
 		case <-ctx.Done():
 			return
@@ -250,7 +254,7 @@ func (s *Service) comparePeers(ctx context.Context) {
 			s.compareWholeChain(ctx, peer) // Its hint remains, in case it has a descendant.
 			s.comparisonCount.Add(-1)
 		case <-timer.C:
-			timer.Reset(interval)
+			timer.Reset(s.getComparisonInterval())
 			// The first peers are those without a recent failure, which on a fork share it.
 			if peers := s.pickPeers(membership.MaxOperatorCount); len(peers) > 0 {
 				s.ComparePeer(ctx, peers[rand.IntN(len(peers))])

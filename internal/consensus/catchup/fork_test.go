@@ -43,6 +43,21 @@ func TestForkOfAnyLengthHaltsAtContactAndKeepsItsLedger(t *testing.T) {
 	}
 }
 
+// Only the first server runs, so the others make no comparison of their own.
+func TestHaltedServerHaltsTheOtherSideOfItsFork(t *testing.T) {
+	t.Parallel()
+	original, mesh := ledgertest.Open(t, archive), newMesh(t)
+	publishFiles(original, "shared", 1)
+	fork := original.Fork()
+	publishFiles(original, "original", 1)
+	publishFiles(fork, "fork", 1)
+	others := []server{joinServer(t, mesh, 1, original, nil), joinServer(t, mesh, 2, original.Fork(), nil), joinServer(t, mesh, 3, original.Fork(), nil)}
+	joinServer(t, mesh, 0, fork, nil).start(t).requireAction(t, others[0], certificate.Halt)
+	for _, other := range others {
+		require.WaitUntil(t, testTimeout, "the other side halts", func() bool { return errors.Is(other.CheckHalted(), ErrHalted) })
+	}
+}
+
 func TestForkWithNewVotersOutlastsContact(t *testing.T) {
 	t.Parallel()
 	original, fork := newBranches(t, archive, 2)

@@ -24,6 +24,7 @@ const (
 	pagesMethod       = "catchup.pages/1"       // array of hashes -> array of pages
 	ancestorsMethod   = "catchup.ancestors/1"   // ancestorsRequest -> array of header hashes
 	certificateMethod = "catchup.certificate/1" // epoch -> certificate.Certificate
+	haltedMethod      = "catchup.halted/1"      // status -> no payload
 	locateMethod      = "catchup.locate/1"      // protocol.Digest -> a live path, or the empty string
 )
 
@@ -74,6 +75,7 @@ func (s *Service) registerHandlers() {
 		return s.ledger.Current().History.ListHeaderHashes(context.Background(), request.Start, request.Count)
 	})
 	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
+	s.network.Handle(haltedMethod, transport.Options{MaxBytes: maxRequestBytes, Priority: transport.PriorityNormal}, s.serveHaltNotice)
 	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
 }
 

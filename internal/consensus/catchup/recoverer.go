@@ -82,6 +82,9 @@ func (r Recoverer) Draft(ctx context.Context, request DraftRequest) (result Reco
 	}
 	if anchor := s.buildPosition(state).Header; anchor != state.Header {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("This server has known epoch %d, which no reachable server has.", anchor.Epoch))
+		if anchor.MembershipRoot != state.Header.MembershipRoot {
+			result.Warnings = append(result.Warnings, "The members have changed since. If a server that joined later still runs, draft the recovery beside that one.")
+		}
 		if anchor.RecordHash != (signing.Hash{}) {
 			known.Merge(trustfile.KnownRecords{anchor.RecordHash: membership.GetGeneration(anchor.Epoch)})
 		}
@@ -105,9 +108,12 @@ func (r Recoverer) Draft(ctx context.Context, request DraftRequest) (result Reco
 		}
 		record.RemovedServers = append(record.RemovedServers, key)
 	}
-	file.First, file.Members, err = state.History.DraftRecovery(record)
+	if file.First, file.Members, err = state.History.DraftRecovery(record); err != nil {
+		return result, err
+	}
+	file.AddAuthority(membership.NewRecoveryAuthority(state.Members)) // A base of formats 1 to 3 names none, but a lost header may.
 	result.File = file
-	return result, err
+	return result, nil
 }
 
 // needsOperatorKeys reports whether the reachable voters are no quorum, or an admin's signature also counts as an operator's.
@@ -150,13 +156,18 @@ type serverPoll struct {
 	otherChains map[signing.PublicKey]certificate.Chain
 }
 
-// pollServers asks every active server of state, and imports what descends from the ledger.
+// pollServers asks every active server of state, and those that only the anchor knows. It imports what descends from the ledger.
 func (r Recoverer) pollServers(ctx context.Context, state *ledger.State) serverPoll {
 	s := r.service
-	s.introduceAnchorPeers()
 	servers := slices.DeleteFunc(slices.Clone(state.Members.Servers), func(server membership.Server) bool {
 		return server.State != membership.ServerActive || server.Key == s.self
 	})
+	memberCount := len(servers)
+	for _, key := range s.introduceAnchorPeers() {
+		if _, isMember := state.Members.FindServer(key); !isMember {
+			servers = append(servers, membership.Server{Key: key})
+		}
+	}
 	answers := make([]*status, len(servers))
 	var calls errgroup.Group
 	calls.SetLimit(concurrentPollCount)
@@ -173,7 +184,10 @@ func (r Recoverer) pollServers(ctx context.Context, state *ledger.State) serverP
 	_ = calls.Wait() // No call returns an error.
 	poll := serverPoll{otherChains: map[signing.PublicKey]certificate.Chain{}}
 	for index, server := range servers {
-		name := fmt.Sprintf("Server %q of operator %q", server.Name, state.Members.Operators[server.OperatorIndex].Name)
+		name := fmt.Sprintf("Server %s, which joined after epoch %d,", server.Key, state.Header.Epoch)
+		if index < memberCount {
+			name = fmt.Sprintf("Server %q of operator %q", server.Name, state.Members.Operators[server.OperatorIndex].Name)
+		}
 		if answers[index] == nil {
 			poll.warnings = append(poll.warnings, name+" is unreachable. Any later epoch that it has is lost until it is merged.")
 			continue

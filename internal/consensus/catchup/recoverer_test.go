@@ -72,6 +72,34 @@ func TestDraftContinuesFromTheNewestReachableEpochBehindTheAnchor(t *testing.T) 
 	}
 }
 
+func TestDraftAsksAServerThatJoinedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	source, mesh, key := ledgertest.Open(t, archive), newMesh(t), membershiptest.DeriveKey("later").Public()
+	source.Advance()
+	restored := joinServer(t, mesh, 0, source.Fork(), nil)
+	changeMembers(source, membership.Change{Kind: membership.EditServers, Operator: "operator-3", Servers: []membership.NewServer{{Key: key, Name: "later"}}})
+	publishFiles(source, "saved", 1)
+	later := source.Fork()
+	_, err := New(Config{Self: key, Ledger: later.Ledger, Network: mesh.Join(key)})
+	source.Advance()
+	require.NoError(t, err, restored.anchor.SaveCheckpoint(source.Current().Checkpoint(), certificate.Quorum{}, map[signing.PublicKey]string{key: "later.example:8471"}))
+	file, _ := restored.draftRecovery(t, DraftRequest{})
+	require.Equal(t, "base", file.BaseChain.Latest.Header, later.Current().Header)
+}
+
+func TestRecoveryFromAnEarlierFormatIsAuthorizedForALostUpgrade(t *testing.T) {
+	t.Parallel()
+	founded := membershiptest.NewFormat3(1, 1)
+	lost := ledgertest.Open(t, founded)
+	lost.Advance()
+	restored := joinServer(t, newMesh(t), 0, lost.Fork(), nil)
+	changeMembers(lost, membership.Change{Kind: membership.UpgradeFormat, Format: membership.LatestFormat})
+	lost.Advance()
+	file, _ := restored.draftRecovery(t, DraftRequest{})
+	signWithKeys(t, &file, founded.ServerKeys[0])
+	require.NoError(t, certificate.AuthorizeRecovery(founded.ID, file.First, lost.Current().Header, nil))
+}
+
 func TestRecoveryStartsWithTheLastSignatureOfAQuorum(t *testing.T) {
 	t.Parallel()
 	source, mesh := ledgertest.Open(t, archive), newMesh(t)

@@ -65,6 +65,9 @@ type Service struct {
 	conflictingPeers chan signing.PublicKey
 	// conflicts maps each member for which the last decision was [certificate.Report] to its reason.
 	conflicts sync.Map
+	// halted wakes announceHalt. haltNoticeLimiter bounds the comparisons that other servers' notices cause.
+	halted            chan struct{}
+	haltNoticeLimiter *rate.Limiter
 	// comparisonCount is the number of running calls of ComparePeer.
 	comparisonCount atomic.Int32
 
@@ -103,7 +106,8 @@ func New(config Config) (*Service, error) {
 		halts: cmp.Or(config.Halts, &HaltStore{}), generation: membership.GetGeneration(config.Ledger.Current().Header.Epoch),
 		hinted: make(chan struct{}, 1), caughtUp: make(chan struct{}), ready: make(chan struct{}), stopped: make(chan struct{}),
 		newer: newerEpochTracker{changed: make(chan struct{})}, lookups: make(chan struct{}, maxLookupCount),
-		locationLimiter:    rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
+		locationLimiter: rate.NewLimiter(maxLocationsPerSecond, maxLocationsPerSecond),
+		halted:          make(chan struct{}, 1), haltNoticeLimiter: rate.NewLimiter(haltNoticesPerSecond, haltNoticeBurst),
 		certificateFetches: make(chan struct{}, maxCertificateFetchCount),
 		syncs: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "mirrormesh_catchup_attempts_total", Help: "Attempts to fetch a newer epoch, by outcome: change_set, tree or failed.",
@@ -132,7 +136,7 @@ func (s *Service) Run(ctx context.Context) error {
 	workerCtx, cancel := context.WithCancel(ctx)
 	defer workers.Wait()
 	defer cancel()
-	for _, work := range []func(context.Context){s.followHints, s.serveRefreshes, s.becomeReady, s.maintainAnchor, s.comparePeers, s.contactOldestServer, s.watchGeneration} {
+	for _, work := range []func(context.Context){s.followHints, s.serveRefreshes, s.becomeReady, s.maintainAnchor, s.comparePeers, s.announceHalt, s.contactOldestServer, s.watchGeneration} {
 		workers.Go(func() { work(workerCtx) })
 	}
 	select {
