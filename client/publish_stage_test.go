@@ -205,3 +205,27 @@ func TestPublishSortedRefusesAnotherOrder(t *testing.T) {
 		t.Errorf("PublishSorted = %v, expected ErrInvalidArgument", err)
 	}
 }
+
+func TestCommandsThatChangeDifferentPathsHaveTheirOwnStages(t *testing.T) {
+	for name, getOptions := range map[string]func(otherDirectory string) client.PublishOptions{
+		"same first file": func(string) client.PublishOptions { return client.PublishOptions{} },
+		"same directory": func(otherDirectory string) client.PublishOptions {
+			return client.PublishOptions{Directory: "data", ExcludedPatterns: []string{"data/{index,new,old/*}", "data/" + otherDirectory + "/**"}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mesh := startStagingMesh(t)
+			mesh.Publish(map[string][]byte{"data/README": []byte(storedText)})
+			publishDirectory := func(directory, otherDirectory string) error {
+				files := append(listNumberedFiles(directory, 0, largeFileCount), newSourceFile("data/README", storedText))
+				_, err := mesh.publisher.Publish(t.Context(), files, getOptions(otherDirectory))
+				return err
+			}
+			mesh.beforeCommit.Store(new(func() bool { return false }))
+			interruptedErr := publishDirectory("a", "b")
+			if err, actual := publishDirectory("b", "a"), mesh.Source.Current().Header.StagedCount; interruptedErr == nil || err != nil || actual != largeFileCount {
+				t.Errorf("Publish = %v after %v with stagedCount=%d, expected the other command's %d", err, interruptedErr, actual, largeFileCount)
+			}
+		})
+	}
+}

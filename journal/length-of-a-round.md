@@ -27,7 +27,7 @@ The allowance now doubles, and only after a round that had it. Slow links no lon
 |---|---|---|
 | Saves of 256 that took over 24 s after the fault's end | 20 | 0, and 0 of 1,600 |
 | The slowest | 44 to 48 s | 16 to 20 s |
-| A small save behind three withheld proposals, among 10 voters | Over 45 s | 14.5 s |
+| A small save behind three withheld proposals, among 10 voters | 100 s | 14.5 s |
 | 0.1, 1 and 3 MB among 7 voters at 1 Mbit/s | 4 s, 30 s, not run | 4, 33 and 75 s |
 | The same while 4 of the 7 refuse replication, which exceeds the fault limit | 6 s, never, not run | 6 s, 265 s, never |
 

@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/remote"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/source"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
@@ -135,7 +136,7 @@ func (f publishFlags) checkSourceKeys(ctx context.Context, archive *client.Clien
 	if len(keys) == 0 {
 		return nil
 	}
-	members, err := archive.FetchMembership(ctx)
+	members, err := session.RetryUnavailable(ctx, f.timeout, archive.FetchMembership)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 )
 
 func init() { registerCommand(newRestoreVersionsCommand) }
@@ -25,7 +26,9 @@ no reachable server has. The exit code is then 5 if a server gave no answer. Rep
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runWithPublisher(command, global, func(archive *client.Client, publisher *client.Publisher) error {
-				files, err := listRestorableVersions(command.Context(), archive, unescapePath(strings.Join(arguments, "")))
+				files, err := session.RetryUnavailable(command.Context(), publisher.Timeout, func(ctx context.Context) ([]client.File, error) {
+					return listRestorableVersions(ctx, archive, unescapePath(strings.Join(arguments, "")))
+				})
 				var missing []client.File
 				if err == nil && !flags.dryRun {
 					missing, err = publisher.RestoreVersions(command.Context(), files)

@@ -2,17 +2,20 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/gctuning"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/outcomes"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 )
 
 func init() { registerCommand(newRevertCommand) }
@@ -54,13 +57,18 @@ A file that has been retired since never returns.`,
 	return command
 }
 
+// openSnapshotWithin waits for servers that restart, as the calls of a publisher with timeout do.
+func openSnapshotWithin(ctx context.Context, archive *client.Client, timeout time.Duration, options client.SnapshotOptions) (*client.Snapshot, error) {
+	return session.RetryUnavailable(ctx, timeout, func(ctx context.Context) (*client.Snapshot, error) { return archive.OpenSnapshot(ctx, options) })
+}
+
 func runRevert(command *cobra.Command, global *globalOptions, flags revertFlags, archive *client.Client, publisher *client.Publisher) error {
 	ctx, path := command.Context(), flags.version.Directory
-	selected, err := archive.OpenSnapshot(ctx, flags.version)
+	selected, err := openSnapshotWithin(ctx, archive, publisher.Timeout, flags.version)
 	if err != nil {
 		return err
 	}
-	root, err := archive.OpenSnapshot(ctx, client.SnapshotOptions{Epoch: selected.Epoch().Number})
+	root, err := openSnapshotWithin(ctx, archive, publisher.Timeout, client.SnapshotOptions{Epoch: selected.Epoch().Number})
 	if err != nil {
 		return err
 	}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -101,5 +103,32 @@ func TestRevertRestoresAPathThatHasChangedItsKind(t *testing.T) {
 			t.Errorf("epoch=%d after the revert, expected %d", actual, previousEpoch+1)
 		}
 		f.checkOutput(test.expected, "ls", "-r", "survey", "--epoch", fmt.Sprint(previousEpoch+1))
+	}
+}
+
+func TestPublisherCommandsWaitForServersThatRestart(t *testing.T) {
+	for _, arguments := range [][]string{
+		{"revert", "survey", "--epoch", "2", "--dry-run"}, {"publish", "source", "--as", "survey", "--tag", "v1", "--no-wait"},
+		{"staged", "discard", "--all"}, {"restore-versions", "--dry-run"},
+	} {
+		t.Run(arguments[0], func(t *testing.T) {
+			f := newReaderFixture(t, 4)
+			f.checkNoError(errors.Join(trustfile.SaveKey("publisher.key", f.Source.Archive.PublisherKey), os.Mkdir("source", 0o700), os.WriteFile("source/a", []byte("first"), 0o600)))
+			for f.Publish(map[string][]byte{"survey/a": []byte("first")}) < 2 {
+				f.Publish(map[string][]byte{"survey/a": []byte("second")})
+			}
+			f.acceptChanges(func() {}, func() {})
+			getRestartTime := sync.OnceValue(func() time.Time { return time.Now().Add(time.Second) })
+			for _, server := range f.Servers {
+				previous := server.GetFault()
+				server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+					if time.Now().Before(getRestartTime()) {
+						panic(http.ErrAbortHandler)
+					}
+					previous(writer, request, honest)
+				})
+			}
+			f.run(exitSuccess, append(arguments, "--key", "publisher.key")...)
+		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 )
 
 func init() { registerCommand(newStagedCommand) }
@@ -57,7 +58,7 @@ func newStagedDiscardCommand(global *globalOptions) *cobra.Command {
 				return newUsageError("pass either a NAME that `mirrormesh staged list` prints, or --all")
 			}
 			return flags.runWithPublisher(command, global, func(_ *client.Client, publisher *client.Publisher) error {
-				stages, err := publisher.ListStages(command.Context())
+				stages, err := session.RetryUnavailable(command.Context(), publisher.Timeout, publisher.ListStages)
 				if err != nil {
 					return err
 				}

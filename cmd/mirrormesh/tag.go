@@ -77,7 +77,7 @@ func newTagsCommand(global *globalOptions) *cobra.Command {
 
 // checkTagIsFree refuses, before anything changes, a publish whose tag exists. A repetition that changes no file passes.
 func checkTagIsFree(ctx context.Context, archive *client.Client, publisher *client.Publisher, flags publishFlags, files iter.Seq2[client.SourceFile, error], options client.PublishOptions) error {
-	tagged, err := archive.OpenSnapshot(ctx, client.SnapshotOptions{Directory: flags.archivePath, Tag: flags.tag})
+	tagged, err := openSnapshotWithin(ctx, archive, publisher.Timeout, client.SnapshotOptions{Directory: flags.archivePath, Tag: flags.tag})
 	if errors.Is(err, client.ErrNotFound) {
 		return nil
 	} else if err != nil {

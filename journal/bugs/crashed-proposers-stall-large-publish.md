@@ -28,4 +28,4 @@ Voters now probe the proposer of a large change every second, and time out once 
 **Test.** `TestOfflineProposersOfALargeChangeAreSkipped`, seen failing without the fix. It replaces a test of the state machine alone, which had no links, and allows 10 s for three rounds where that allowed 45 s for one.
 
 Its links fail at once, which the replaced test did not assume. `TestPausedProposersOfALargeChangeAreSkipped` lets them fail after 12 s, allows 45 s, and took 100 s without the fix.
-**Narrowed [later](../length-of-a-round.md)** for proposers that still answer probes: `TestThirdSilentProposerGetsASmallAllowance` takes 100 s in virtual time. That is the [withheld proposal](withheld-large-proposal.md) after two stalled rounds.
+**Narrowed [later](../length-of-a-round.md)** for proposers that still answer probes: `TestThirdSilentProposerGetsASmallAllowance` took 100 s in virtual time, and now 14.5 s. That is the [withheld proposal](withheld-large-proposal.md) after two stalled rounds.

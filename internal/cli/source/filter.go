@@ -81,8 +81,11 @@ func (t *Tree) exclude(filter Filter, name string, isDirectory bool) bool {
 		return true
 	}
 	found := filter.findVersionControl(name)
-	if found != "" && !slices.Contains(t.VersionControl, found) {
-		t.VersionControl = append(t.VersionControl, found)
+	if found != "" && !t.isVersionControl[found] {
+		if t.isVersionControl == nil {
+			t.isVersionControl = map[string]bool{}
+		}
+		t.VersionControl, t.isVersionControl[found] = append(t.VersionControl, found), true
 	}
 	return found != ""
 }

@@ -13,9 +13,8 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"path"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -59,8 +58,9 @@ type Tree struct {
 	IsSingleFile bool
 	// Skipped names the incomplete downloads, and the symbolic links and special files that were left out on request.
 	Skipped []string
-	// VersionControl names the version-control data that was left out.
-	VersionControl []string
+	// VersionControl names the version-control data that was left out, and isVersionControl has the same names.
+	VersionControl   []string
+	isVersionControl map[string]bool
 	// omitsUnlisted is set if the tree has only the files that a checksum list names.
 	omitsUnlisted bool
 	// root is nil for an import.
@@ -97,8 +97,11 @@ func (t *Tree) CheckUnchanged(ctx context.Context) error { return t.origin.check
 // HasOmittedFile reports whether the directory may have a file called name that was left out,
 // because no checksum list names it or because it is version-control data. name must not be one of the files.
 func (t *Tree) HasOmittedFile(name string) bool {
-	isUnder := func(omitted string) bool { return name == omitted || strings.HasPrefix(name, omitted+"/") }
-	if !t.omitsUnlisted && !slices.ContainsFunc(t.VersionControl, isUnder) {
+	isOmitted := t.omitsUnlisted
+	for ancestor := name; !isOmitted && ancestor != "." && ancestor != "/"; ancestor = path.Dir(ancestor) {
+		isOmitted = t.isVersionControl[ancestor]
+	}
+	if !isOmitted {
 		return false
 	}
 	if t.root == nil {

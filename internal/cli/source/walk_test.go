@@ -2,6 +2,7 @@ package source
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -111,6 +112,20 @@ func TestOnlyAPermanentErrorSkipsALink(t *testing.T) {
 			if actual := tree.isSkippable("link", &fs.PathError{Op: "statat", Err: code}); actual != expected {
 				t.Errorf("target=%q error=%v: isSkippable = %t, expected %t", target, code, actual, expected)
 			}
+		}
+	}
+}
+
+// A search of the list would build one string for each of its names.
+func TestLookupOfAnOmittedFileDoesNotSearchAllVersionControlData(t *testing.T) {
+	var tree Tree
+	for index := range 1000 {
+		tree.exclude(Filter{}, fmt.Sprintf("a-directory-with-a-name-of-some-length/%d/.svn", index), true)
+	}
+	for name, expected := range map[string]bool{"999/.svn": true, "999/.svn/a/b": true, "999/.svn2": false, "999/a": false} {
+		name, actual := "a-directory-with-a-name-of-some-length/"+name, false
+		if allocationCount := testing.AllocsPerRun(10, func() { actual = tree.HasOmittedFile(name) }); actual != expected || allocationCount > 100 {
+			t.Errorf("HasOmittedFile(%q) = %t with allocationCount=%v, expected %t and at most 100", name, actual, allocationCount, expected)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (p *publication) saveBatch(ctx context.Context, files []*plannedFile, body 
 	if err := describeFiles(ctx, files); err != nil {
 		return nil, err
 	}
-	save := &batchSave{draft: draft{body: body}, substitution: &upload.Substitution{Delay: computeSubstitutionDelay(p.Timeout)}}
+	save := &batchSave{draft: draft{body: body, revise: p.revisePrecondition}, substitution: &upload.Substitution{Delay: computeSubstitutionDelay(p.Timeout)}}
 	waitForContentCheck, stopContentCheck := p.startContentCheck(ctx, files)
 	defer stopContentCheck()
 	save.prepareSubmission = func(ctx context.Context) error {

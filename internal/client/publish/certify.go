@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -24,13 +25,18 @@ import (
 // errPlanOutdated means that a verified epoch contradicts a prior or the precondition of a publication.
 var errPlanOutdated = errors.New("another publisher changed a path after the plan")
 
-// draft is a publication from its plan to its certificate. Until it expires, every attempt submits the
+// errPreconditionFailed is the case of errPlanOutdated in which only the precondition is known to fail.
+var errPreconditionFailed = fmt.Errorf("%w", errPlanOutdated)
+
+// draft is a publication from its plan to its certificate. Until it expires or its precondition fails, every attempt submits the
 // same one, whatever its base epoch and its receipts, so it takes effect at most once.
 type draft struct {
 	// body lacks the last valid epoch and the nonce until the first attempt.
 	body changeset.Publication
 	// base is the checkpoint of its first attempt, from which the chain to its epoch is short.
 	base certificate.Checkpoint
+	// revise, if not nil, replaces a precondition that has failed.
+	revise preconditionReviser
 	// extraTimeout is the time that the voters may need for it beyond the publisher's timeout.
 	extraTimeout time.Duration
 	// retryCount counts the attempts in which no server decided it.
@@ -43,6 +49,32 @@ type draft struct {
 // It signs later base epochs while fences overtake it. The caller plans again after errPlanOutdated, and
 // may call it again after an error that isRetryableRejection accepts.
 func (p *Publisher) certifyPublication(ctx context.Context, pending *draft, receipts []changeset.AttachedReceipt) error {
+	var deadline time.Time
+	for {
+		stagedCount := p.client.Checkpoint().Header.StagedCount
+		err := p.submitPublication(ctx, pending, receipts)
+		switch {
+		case errors.Is(err, errNotCertified) && pending.body.Stage != nil:
+			// Each commit takes an epoch of its own, so those of other large commands may have used up the timeout.
+			if _, pollErr := p.poller.pollEpoch(ctx, p.client, 0); pollErr != nil || p.client.Checkpoint().Header.StagedCount >= stagedCount {
+				return err
+			}
+		case !errors.Is(err, errPreconditionFailed) || pending.revise == nil:
+			return err
+		case !deadline.IsZero() && time.Now().After(deadline):
+			return fmt.Errorf("%w: for timeout=%v, other publishers kept changing paths that the voters cannot tell from those of this command: %s", model.ErrUnavailable, p.Timeout, err.Error())
+		default:
+			revised, reviseErr := pending.revise(ctx, *pending.body.Precondition)
+			if reviseErr != nil {
+				return reviseErr
+			}
+			pending.body.Precondition, deadline = revised, cmp.Or(deadline, time.Now().Add(p.Timeout))
+		}
+	}
+}
+
+// submitPublication is one attempt of [Publisher.certifyPublication].
+func (p *Publisher) submitPublication(ctx context.Context, pending *draft, receipts []changeset.AttachedReceipt) error {
 	c := p.client
 	base := c.Checkpoint()
 	epoch := base.Header.Epoch
@@ -115,6 +147,14 @@ func (v *publicationVerifier) proveRejection(ctx context.Context, change changes
 		if isProven, err = v.proveChange(ctx, rejection.Path); isProven {
 			return true, fmt.Errorf("%w: path %q", errPlanOutdated, rejection.Path)
 		}
+		if precondition := v.draft.body.Precondition; err == nil && precondition != nil && precondition.CoversPath(rejection.Path) {
+			err = v.proveViolation(ctx, rejection.Path)
+		}
+	case changeset.CodeInvalid: // With a changed path, the exclusions have exceeded the work budget there.
+		if precondition := v.draft.body.Precondition; precondition != nil && len(precondition.Exclusions) > 0 {
+			err = v.proveViolation(ctx, rejection.Path)
+		}
+		return err != nil, err
 	default:
 		return false, nil
 	}
@@ -152,7 +192,7 @@ func listOperationsAt(ctx context.Context, v *publicationVerifier, path string) 
 	return operations, nil
 }
 
-// proveChange reports whether path contradicts a prior, the tag or the precondition in the newest verified epoch.
+// proveChange reports whether path contradicts a prior or the tag in the newest verified epoch.
 func (v *publicationVerifier) proveChange(ctx context.Context, path string) (bool, error) {
 	if tag := v.draft.body.Tag; tag != nil && path == tag.Directory {
 		if _, createdEpoch, err := listing.FindTag(ctx, v.client, path, tag.Name); err != nil || createdEpoch != 0 {
@@ -173,17 +213,24 @@ func (v *publicationVerifier) proveChange(ctx context.Context, path string) (boo
 			return err == nil, err
 		}
 	}
-	precondition := v.draft.body.Precondition
-	if precondition == nil || !precondition.CoversPath(path) {
-		return false, nil
+	return false, nil
+}
+
+// proveViolation returns an error that wraps errPreconditionFailed if path has changed after the precondition's epoch.
+func (v *publicationVerifier) proveViolation(ctx context.Context, path string) error {
+	if manifest.ValidatePath(path) != nil {
+		return nil //nolint:nilerr // The server's answer is false.
 	}
-	isViolated := false
+	var violation error
+	precondition := v.draft.body.Precondition
 	changes := protocol.Scan{Ranges: []manifest.PathRange{manifest.NewPathRange(path, path)}, ChangedOnly: true}
-	err = listing.ScanManifest(ctx, v.client, protocol.Query{Scan: &changes, AsOf: min(precondition.Epoch, header.Epoch)}, func(entry manifest.Entry) bool {
-		isViolated = precondition.IsViolatedBy(entry)
-		return !isViolated
+	err := listing.ScanManifest(ctx, v.client, protocol.Query{Scan: &changes, AsOf: min(precondition.Epoch, v.client.Epoch().Number)}, func(entry manifest.Entry) bool {
+		if precondition.IsViolatedBy(entry) {
+			violation = fmt.Errorf("%w: path %q", errPreconditionFailed, path)
+		}
+		return violation == nil
 	})
-	return isViolated, err
+	return cmp.Or(violation, err)
 }
 
 // isPending reports whether operation can still apply to entry, the version at its lookup epoch.

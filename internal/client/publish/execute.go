@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // execute certifies the plan, and returns the publication that completed it. That one has the
@@ -87,10 +88,10 @@ func saveAdditions(ctx context.Context, p *publication) error {
 	return p.plan(ctx, p.reportUnchanged)
 }
 
-// selectStageName returns the name of the key's stage that has most of the first source paths, or else one that
-// a repetition of the call has too. So a changed source resumes, and disjoint sources for one directory run in parallel.
+// selectStageName returns the name of the key's stage that has most of the first paths that the plan saves, or else one that
+// a repetition of the call has too. So a changed source resumes, and calls that change different paths run in parallel.
 func selectStageName(ctx context.Context, p *publication) (string, error) {
-	first := p.sources.first
+	first := p.summary.firstSavedPaths
 	for stage, err := range listing.ScanRows(ctx, p.client, changeset.FormatStagePrefix(p.key.Public()), p.Timeout, changeset.ParseStage) {
 		if err != nil {
 			return "", err
@@ -100,10 +101,10 @@ func selectStageName(ctx context.Context, p *publication) (string, error) {
 			if err != nil {
 				return "", err
 			}
-			if readCount++; len(first) == 0 || operation.Path > first[len(first)-1].Path || readCount == protocol.MaxListCount {
+			if readCount++; len(first) == 0 || operation.Path > first[len(first)-1] || readCount == protocol.MaxListCount {
 				break
 			}
-			if operation.Kind.HasObject() && slices.ContainsFunc(first, func(file *model.SourceFile) bool { return file.Path == operation.Path }) {
+			if operation.Kind.HasObject() && slices.Contains(first, operation.Path) {
 				sharedCount++
 			}
 		}
@@ -111,10 +112,18 @@ func selectStageName(ctx context.Context, p *publication) (string, error) {
 			return stage.ID.Name, nil
 		}
 	}
-	if p.options.Directory != "" {
-		return "publish " + getDirectory(p.options) + "/", nil
+	switch name := "publish " + getDirectory(p.options) + "/"; {
+	case p.options.Directory == "":
+		return appendDigest("publish from "+first[0], first), nil
+	case len(p.options.ExcludedPatterns) > 0: // Two updates of one directory may exclude each other's paths.
+		return appendDigest(name, p.options.ExcludedPatterns), nil
+	default:
+		return name, nil
 	}
-	return "publish from " + first[0].Path, nil
+}
+
+func appendDigest(name string, values []string) string {
+	return fmt.Sprintf("%s #%.8s", name, signing.HashValue("stage-name/1", values))
 }
 
 // stagePlan plans again, makes the call's stage hold exactly the operations of that plan, and commits it.
@@ -125,6 +134,7 @@ func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) 
 	}
 	stage := openStageWriter(ctx, p.Publisher, name, owner)
 	defer stage.close()
+	stage.revise = p.revisePrecondition
 	body := changeset.Publication{Stage: stage.newBatchChange()}
 	// A plan with few changes among many files has few in each part, so a batch spans parts.
 	var startBatch func([]*plannedFile) error

@@ -64,11 +64,16 @@ func (p *publication) lookupPlannedPaths(ctx context.Context, paths []string) (s
 // scanPlannedFiles visits the files with prefix in the plan's epoch, and retries while no server answers.
 // Unlike [listing.Walk] it asks for no proof of freshness.
 func (p *publication) scanPlannedFiles(ctx context.Context, prefix string, visit func(manifest.Entry) bool) error {
-	for scan := (protocol.Scan{Prefix: prefix}); ; {
+	return p.scanWithRetries(ctx, protocol.Scan{Prefix: prefix}, p.planEpoch, visit)
+}
+
+// scanWithRetries runs scan for epoch, and continues it while no server answers.
+func (p *publication) scanWithRetries(ctx context.Context, scan protocol.Scan, epoch uint64, visit func(manifest.Entry) bool) error {
+	for {
 		// Progress restarts the timeout, since visit may take hours.
 		isDone, err := session.RetryUnavailable(ctx, p.Timeout, func(ctx context.Context) (bool, error) {
 			isAdvanced := false
-			err := listing.ScanManifest(ctx, p.client, protocol.Query{Scan: new(scan), AsOf: p.planEpoch}, func(entry manifest.Entry) bool {
+			err := listing.ScanManifest(ctx, p.client, protocol.Query{Scan: new(scan), AsOf: epoch}, func(entry manifest.Entry) bool {
 				scan.AfterPath, scan.AfterAddedEpoch, isAdvanced = entry.Path, entry.AddedEpoch, true
 				return visit(entry)
 			})

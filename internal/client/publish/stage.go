@@ -40,13 +40,13 @@ func (p *Publisher) DiscardStage(ctx context.Context, stage model.Stage) error {
 	if _, err := p.fetchAuthorizedMembership(ctx); err != nil {
 		return err
 	}
-	_, err := certifyStageChange(ctx, p, changeset.Publication{Stage: &changeset.StageChange{Action: changeset.StageDiscard, Name: stage.Name}}, stage.OperationCount)
+	_, err := certifyStageChange(ctx, p, changeset.Publication{Stage: &changeset.StageChange{Action: changeset.StageDiscard, Name: stage.Name}}, stage.OperationCount, nil)
 	return err
 }
 
 // certifyStageChange certifies body, which has no object, and makes every voter read readCount staged operations.
-func certifyStageChange(ctx context.Context, p *Publisher, body changeset.Publication, readCount uint64) (*draft, error) {
-	pending := &draft{body: body, extraTimeout: time.Duration(readCount) * commitTimeoutPerOperation}
+func certifyStageChange(ctx context.Context, p *Publisher, body changeset.Publication, readCount uint64, revise preconditionReviser) (*draft, error) {
+	pending := &draft{body: body, revise: revise, extraTimeout: time.Duration(readCount) * commitTimeoutPerOperation}
 	return pending, p.retrySave(ctx, func() error { return p.certifyPublication(ctx, pending, nil) })
 }
 
@@ -58,6 +58,8 @@ type stageWriter struct {
 	owner     changeset.StageOwner
 	contents  changeset.StageContents
 	removals  *batcher[manifest.Key]
+	// revise is that of the commit's [draft].
+	revise preconditionReviser
 	// next yields the staged operations. It is ahead of the call, so it never meets the call's own batches.
 	next  func() (changeset.Operation, error, bool)
 	close func()
@@ -77,7 +79,7 @@ func openStageWriter(ctx context.Context, p *Publisher, name string, owner chang
 	w.removals = newBatcher(streamingLimits, func(key manifest.Key) (int, int64) { return maxDeletionBytes + len(key.Path), 0 }, func(keys []manifest.Key) error {
 		change := w.newBatchChange()
 		change.Removed = keys
-		_, err := certifyStageChange(ctx, p, changeset.Publication{Stage: change}, 0)
+		_, err := certifyStageChange(ctx, p, changeset.Publication{Stage: change}, 0, nil)
 		return err
 	})
 	w.next, w.close = iter.Pull2(listing.ScanRows(ctx, p.client, w.id.FormatOperationPrefix(), p.Timeout, changeset.ParseStagedOperation))
@@ -122,7 +124,7 @@ func (w *stageWriter) commit(ctx context.Context, body changeset.Publication) (*
 	if contents.OperationCount > 0 {
 		body.Stage = &changeset.StageChange{Action: changeset.StageCommit, Name: w.id.Name, Contents: contents}
 	}
-	final, err := certifyStageChange(ctx, w.publisher, body, contents.OperationCount)
+	final, err := certifyStageChange(ctx, w.publisher, body, contents.OperationCount, w.revise)
 	if rejection, ok := errors.AsType[*changeset.Rejection](err); ok && rejection.Code == changeset.CodeStage {
 		return nil, fmt.Errorf("%w: another command with this key changed stage %q", errPlanOutdated, w.id.Name)
 	}
@@ -149,7 +151,7 @@ func certifyOperations(ctx context.Context, p *Publisher, stageName string, owne
 	}
 	err := runBatches(ctx, p.Timeout/4, func(ctx context.Context, window *batchWindow) error {
 		return startBatches(ctx, window, missing, measure, func(batch []changeset.Operation, _ submissionGate) error {
-			_, err := certifyStageChange(ctx, p, changeset.Publication{Operations: batch, Stage: stage.newBatchChange()}, 0)
+			_, err := certifyStageChange(ctx, p, changeset.Publication{Operations: batch, Stage: stage.newBatchChange()}, 0, nil)
 			return err
 		})
 	})

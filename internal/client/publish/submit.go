@@ -37,6 +37,9 @@ const (
 // errQuorumRefusal is wrapped by the error for a change after which a server would reach too few voters.
 var errQuorumRefusal = errors.New("the mesh refused the change")
 
+// errNotCertified is wrapped by the error for a change that no server decided within the timeout.
+var errNotCertified = errors.New("the change was not certified")
+
 // errFenced means that a verified fence has overtaken the base epoch of a publication.
 var errFenced = errors.New("a later publication depends on a path of this one")
 
@@ -149,7 +152,7 @@ func submitChange(ctx context.Context, c *session.Client, change changeset.Chang
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			return fmt.Errorf("%w: the change was not certified within timeout=%v, and may still be; `mirrormesh status` says whether the mesh has a quorum%s", model.ErrUnavailable, timeout, rejectionText)
+			return fmt.Errorf("%w: %w within timeout=%v, and may still be; `mirrormesh status` says whether the mesh has a quorum%s", model.ErrUnavailable, errNotCertified, timeout, rejectionText)
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 // singleLimits bound a call that is one publication. Its content is what the first batches of a stage would upload together.
 var singleLimits = batchLimits{changeset.GetMaxOperationCount(&membership.Membership{Format: membership.LatestFormat}), maxChangeOperationBytes, minBatchWindow * streamingLimits.contentBytes}
 
+const maxFirstSavedPathCount = 256
+
 // planSummary is what a call keeps of a plan, in bounded memory.
 type planSummary struct {
 	options model.PublishOptions
@@ -23,6 +25,8 @@ type planSummary struct {
 	pending []*plannedFile
 	used    batchLimits
 	isLarge bool
+	// firstSavedPaths holds the first source paths with an operation, up to maxFirstSavedPathCount. They identify the call's stage.
+	firstSavedPaths []string
 }
 
 func newPlanSummary(options model.PublishOptions, sources sourceSet) *planSummary {
@@ -39,6 +43,9 @@ func (s *planSummary) addPart(part []*plannedFile) {
 		if !file.isPending || s.options.RevertsVersions {
 			s.scope.addPath(file.Path)
 		}
+		if file.isPending && file.source != nil && len(s.firstSavedPaths) < maxFirstSavedPathCount {
+			s.firstSavedPaths = append(s.firstSavedPaths, file.Path)
+		}
 		switch {
 		case !file.isPending:
 		case s.isLarge || s.used.reaches(singleLimits):
@@ -47,6 +54,10 @@ func (s *planSummary) addPart(part []*plannedFile) {
 			s.pending = append(s.pending, file)
 			s.used.addItem(measureFile(file))
 		}
+	}
+	// A filter that is too small would make the changes of other paths fail the precondition.
+	if s.used.encodedBytes+changeset.ComputeFilterBytes(s.scope.filteredCount) > maxChangeOperationBytes+minFilterBytes {
+		s.pending, s.isLarge = nil, true
 	}
 }
 

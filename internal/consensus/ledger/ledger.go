@@ -121,17 +121,18 @@ type head struct {
 
 // Ledger is safe for concurrent use. Reads never wait for a commit.
 type Ledger struct {
-	genesis     membership.Genesis
-	archiveID   signing.Hash
-	options     Options
-	database    *database
-	pages       *pageCache
-	shards      shardTable
-	state       atomic.Pointer[State]
-	lastAdvance atomic.Pointer[verifiedAdvance]
-	proposals   proposalCache
-	restorable  restorableIndex
-	spills      spillGuard
+	genesis      membership.Genesis
+	archiveID    signing.Hash
+	options      Options
+	database     *database
+	pages        *pageCache
+	shards       shardTable
+	state        atomic.Pointer[State]
+	lastAdvance  atomic.Pointer[verifiedAdvance]
+	proposals    proposalCache
+	restorable   restorableIndex
+	spills       spillGuard
+	retiredPaths *retiredPathCache
 
 	recentCertificateCount uint64
 	changeCertificateCount int
@@ -191,7 +192,7 @@ func OpenReadOnly(directory string, genesis membership.Genesis, options Options)
 func loadLedger(db *database, genesis membership.Genesis, options Options) (*Ledger, error) {
 	l := &Ledger{genesis: genesis, archiveID: genesis.ArchiveID(), options: options, database: db, pages: newPageCache(db, options.CacheBytes/2)}
 	l.maxIncrementalEntryCount, l.recentCertificateCount = defaultMaxIncrementalEntryCount, RecentCertificateCount
-	l.changeCertificateCount = ChangeCertificateCount
+	l.changeCertificateCount, l.retiredPaths = ChangeCertificateCount, newRetiredPathCache()
 	if err := l.loadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", db.directory, err), db.close())
 	}

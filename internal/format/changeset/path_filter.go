@@ -24,11 +24,11 @@ type PathFilter struct {
 
 // NewPathFilter returns an empty filter for up to pathCount paths.
 func NewPathFilter(pathCount int, seed uint64) *PathFilter {
-	return &PathFilter{seed, make([]byte, computeFilterBytes(pathCount))}
+	return &PathFilter{seed, make([]byte, ComputeFilterBytes(pathCount))}
 }
 
-// computeFilterBytes returns a power of two.
-func computeFilterBytes(pathCount int) int {
+// ComputeFilterBytes returns the length of the bits of a filter for pathCount paths, which is a power of two.
+func ComputeFilterBytes(pathCount int) int {
 	return min(1<<bits.Len(uint(max(minFilterBytes, filterBytesPerPath*pathCount)-1)), MaxPathFilterBytes)
 }
 
@@ -41,7 +41,7 @@ func (f *PathFilter) AddPath(path string) {
 
 // Shrink returns a copy of f, a result of [NewPathFilter] that holds pathCount paths, with at most maxByteCount bytes of bits.
 func (f *PathFilter) Shrink(pathCount, maxByteCount int) *PathFilter {
-	byteCount := min(len(f.Bits), computeFilterBytes(pathCount), 1<<(bits.Len(uint(maxByteCount))-1))
+	byteCount := min(len(f.Bits), ComputeFilterBytes(pathCount), 1<<(bits.Len(uint(maxByteCount))-1))
 	shrunk := &PathFilter{f.Seed, make([]byte, byteCount)}
 	for index, value := range f.Bits {
 		shrunk.Bits[index%byteCount] |= value // byteCount divides the length, so each bit keeps its remainder.

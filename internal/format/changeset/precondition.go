@@ -3,6 +3,7 @@ package changeset
 import (
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
 
@@ -48,6 +49,28 @@ func IsValidExclusion(pattern string) bool {
 // MatchesExclusion reports whether path matches one of exclusions, which are valid.
 func MatchesExclusion(exclusions []string, path string) bool {
 	return slices.ContainsFunc(exclusions, func(pattern string) bool { return doublestar.MatchUnvalidated(pattern, path) })
+}
+
+// FindExcludedDirectory returns the highest directory above path all of whose paths match one of exclusions, which are valid.
+// It recognizes the patterns that end in "/**" or "/**/*", and returns "" if they name no such directory.
+func FindExcludedDirectory(exclusions []string, path string) (highest string) {
+	for _, pattern := range exclusions {
+		stem, isRecursive := strings.CutSuffix(strings.TrimSuffix(pattern, "/*"), "/**")
+		if !isRecursive || !doublestar.ValidatePattern(stem) {
+			continue
+		}
+		for directory := range listAncestors(path) {
+			if (highest == "" || len(directory) < len(highest)) && doublestar.MatchUnvalidated(stem, directory) {
+				highest = directory
+			}
+		}
+	}
+	return highest
+}
+
+// CanFenceRanges reports whether ranges are within the limits of a [Precondition].
+func CanFenceRanges(ranges []manifest.PathRange) bool {
+	return len(ranges) > 0 && len(ranges) <= MaxPreconditionRangeCount && len(signing.Encode(ranges)) <= maxFenceRangeBytes
 }
 
 // validateFence checks the rules of format 4. allowed holds the paths of the publisher.

@@ -62,6 +62,17 @@ func (r PathRange) Intersect(others []PathRange) (parts []PathRange) {
 	return parts
 }
 
+// SubtractFrom returns the parts of others, which are disjoint and ascending, that are outside r.
+func (r PathRange) SubtractFrom(others []PathRange) (parts []PathRange) {
+	if r.Start != "" {
+		parts = PathRange{End: r.Start}.Intersect(others)
+	}
+	if r.End != "" {
+		parts = append(parts, PathRange{Start: r.End}.Intersect(others)...)
+	}
+	return parts
+}
+
 // FindChangedPath returns the first of paths with a version that has changed after afterEpoch and that isRelevant accepts, or "".
 func (t Tree) FindChangedPath(paths PathRange, afterEpoch uint64, isRelevant func(Entry) bool) (path string, err error) {
 	err = t.ScanSelection(Selection{Epoch: afterEpoch, ChangedOnly: true, Ranges: []PathRange{paths}}, func(entry Entry) bool {

@@ -129,7 +129,7 @@ func (l *Ledger) resolveStored(reference lookup.Reference) resolution {
 	reference.Path = strings.Clone(reference.Path) // It may be part of a larger request.
 	if reference.Kind == lookup.ByPath {
 		if result.err = checkNotSkipped(state, reference.Epoch); result.err == nil {
-			result.file, result.err = resolvePath(state.Tree, result.epoch, reference.Path, reference.Epoch)
+			result.file, result.err = resolvePath(state.Tree, l.Ledger.FindRetiredPath, result.epoch, reference.Path, reference.Epoch)
 		}
 	} else {
 		result.file, result.err = l.resolveHash(reference)
@@ -156,8 +156,11 @@ func checkNewerEpoch(state *ledger.State, newer *catchup.NewerEpoch, epoch uint6
 	return checkNotSkipped(state, epoch)
 }
 
+// retiredPathFinder has the contract of [manifest.FindRetiredPathInTree].
+type retiredPathFinder func(tree manifest.Tree, path string, epoch uint64) (manifest.Entry, error)
+
 // resolvePath resolves path as of epoch in tree, the manifest of newestEpoch.
-func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint64) (lookup.File, error) {
+func resolvePath(tree manifest.Tree, findRetiredPath retiredPathFinder, newestEpoch uint64, path string, epoch uint64) (lookup.File, error) {
 	if epoch == lookup.LatestEpoch {
 		epoch = newestEpoch
 	} else if epoch > newestEpoch {
@@ -182,14 +185,14 @@ func resolvePath(tree manifest.Tree, newestEpoch uint64, path string, epoch uint
 	case availability == manifest.Retired:
 		err = newRetiredError(path, entry.RetiredEpoch, entry.Reason, entry.Object.ID)
 	default:
-		err = cmp.Or(checkNotRetired(tree, path, epoch), fmt.Errorf("path=%q: %w in epoch=%d", path, lookup.ErrNotFound, epoch))
+		err = cmp.Or(checkNotRetired(tree, findRetiredPath, path, epoch), fmt.Errorf("path=%q: %w in epoch=%d", path, lookup.ErrNotFound, epoch))
 	}
 	return lookup.File{}, err
 }
 
 // checkNotRetired returns the error of a retired file if directory, which has no live one in epoch, has one.
-func checkNotRetired(tree manifest.Tree, directory string, epoch uint64) error {
-	entry, err := manifest.FindRetiredPathInTree(tree, directory, epoch)
+func checkNotRetired(tree manifest.Tree, findRetiredPath retiredPathFinder, directory string, epoch uint64) error {
+	entry, err := findRetiredPath(tree, directory, epoch)
 	if entry.IsRetired() {
 		return newRetiredError(entry.Path, entry.RetiredEpoch, entry.Reason, entry.Object.ID)
 	}

@@ -62,7 +62,7 @@ func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, tr
 	result := resolution{epoch: newer.Epoch}
 	if reference.Kind == lookup.ByPath {
 		if result.err = checkNewerEpoch(l.Ledger.Current(), newer, reference.Epoch); result.err == nil {
-			result.file, result.err = resolvePath(tree, newer.Epoch, reference.Path, reference.Epoch)
+			result.file, result.err = resolvePath(tree, manifest.FindRetiredPathInTree, newer.Epoch, reference.Path, reference.Epoch)
 		}
 	} else {
 		result.file, result.err = l.locateHash(ctx, newer, tree, reference)
@@ -136,7 +136,7 @@ func (l *Ledger) listChildren(query lookup.ListQuery) ([]manifest.Child, error) 
 		if err := checkNewerEpoch(l.Ledger.Current(), newer, query.Epoch); err != nil {
 			return nil, err
 		}
-		children, err := listBatch(newer.Tree, query)
+		children, err := listBatch(newer.Tree, manifest.FindRetiredPathInTree, query)
 		if err == nil || l.Ledger.Current().Header.Epoch < query.Epoch {
 			return children, err
 		}
@@ -145,10 +145,10 @@ func (l *Ledger) listChildren(query lookup.ListQuery) ([]manifest.Child, error) 
 	if err := checkNotSkipped(state, query.Epoch); err != nil {
 		return nil, err
 	}
-	return listBatch(state.Tree, query)
+	return listBatch(state.Tree, l.Ledger.FindRetiredPath, query)
 }
 
-func listBatch(tree manifest.Tree, query lookup.ListQuery) (children []manifest.Child, err error) {
+func listBatch(tree manifest.Tree, findRetiredPath retiredPathFinder, query lookup.ListQuery) (children []manifest.Child, err error) {
 	if prefix := manifest.FormatPrefix(query.Directory); query.IsRecursive {
 		after := manifest.Key{Path: prefix + query.AfterName, AddedEpoch: manifest.NewestEpoch}
 		err = tree.ScanLive(prefix, after, query.Epoch, func(entry manifest.Entry) bool {
@@ -159,7 +159,7 @@ func listBatch(tree manifest.Tree, query lookup.ListQuery) (children []manifest.
 		children, err = tree.List(query.Directory, query.AfterName, query.Epoch, query.BatchSize)
 	}
 	if err == nil && len(children) == 0 && query.AfterName == "" {
-		err = checkNotRetired(tree, query.Directory, query.Epoch)
+		err = checkNotRetired(tree, findRetiredPath, query.Directory, query.Epoch)
 	}
 	return children, err
 }

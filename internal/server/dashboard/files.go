@@ -102,13 +102,13 @@ func (d *dashboard) buildFiles(current *page, query url.Values) error {
 	case query.Has("epoch"):
 		err = pageError{fmt.Errorf("the archive had no file %q by epoch %d", archivePath, epoch), http.StatusNotFound}
 	default:
-		err = explainMissingDirectory(tree, archivePath)
+		err = explainMissingDirectory(d.config.Ledger, tree, archivePath)
 	}
 	return err
 }
 
-func explainMissingDirectory(tree manifest.Tree, directory string) error {
-	retired, err := manifest.FindRetiredPathInTree(tree, directory, manifest.NewestEpoch)
+func explainMissingDirectory(source *ledger.Ledger, tree manifest.Tree, directory string) error {
+	retired, err := source.FindRetiredPath(tree, directory, manifest.NewestEpoch)
 	if retired.IsRetired() {
 		return pageError{fmt.Errorf("the directory %q has no file left: %q was retired in epoch %d: %s", directory, retired.Path, retired.RetiredEpoch, retired.Reason), http.StatusGone}
 	}
