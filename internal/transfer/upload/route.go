@@ -48,6 +48,7 @@ type router struct {
 	// pushes, relays and spareRelays are the new transfers. neededBytes has the size of each of relays.
 	pushes, relays, spareRelays map[placement.ServerIndex]*transfer
 	neededBytes                 []int64
+	batchFeeders                []placement.ServerIndex
 }
 
 func (c *collector) newRouter() *router {
@@ -130,6 +131,9 @@ func (r *router) routeItem(index int, holders []placement.ServerIndex) {
 		for _, server := range holders {
 			r.addItem(r.pushes, server, index)
 		}
+		return
+	}
+	if r.routeThroughBatchFeeder(index, holders) {
 		return
 	}
 	signers := r.states[index].signerServers
