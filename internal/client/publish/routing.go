@@ -30,7 +30,7 @@ type routing struct {
 // prepareBatch completes the distances of batch if it is relayed, and selects the submitter.
 func (r *routing) prepareBatch(ctx context.Context, downloader *download.Downloader, batch *upload.Batch) {
 	mirrors := listMirrors(batch)
-	if upload.IsWorthRelaying(batch.Items) {
+	if batch.IsRelayed() {
 		byRegion := groupByRegion(mirrors)
 		r.firstProbe.Do(func() {
 			ctx, cancel := context.WithTimeout(ctx, maxProbeWait)

@@ -57,7 +57,7 @@ func (c *collector) updatePushPhase() {
 // isJobLagging reports whether a backup is likely to finish before a job that has been free to run since startTime.
 func (t *transfer) isJobLagging(startTime time.Time, receivedBytes int64, bytesPerSecond float64) bool {
 	c, duration := t.batch, time.Since(t.queuedAt)
-	if c.pace.ignoresRates || c.Members.StoringOperatorCount() <= c.rule.OperatorCount || duration < minLagDuration+2*t.predictedDuration {
+	if c.pace.ignoresRates || c.Members.StoringOperatorCount() <= c.rule.OperatorCount || duration < minLagDuration+2*t.predictedDuration || !c.pace.isSlowerThanOtherJobs(duration) {
 		return false
 	}
 	pushDuration := max(minLagDuration, startTime.Sub(c.startTime))

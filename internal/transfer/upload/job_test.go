@@ -237,6 +237,27 @@ func TestEveryRankedHolderStoresABatchAfterItsPublisherHasReturned(t *testing.T)
 	})
 }
 
+func TestEquallyBusyHoldersGetNoFurtherCopies(t *testing.T) {
+	testWithJobs(t, func(t *testing.T) {
+		const itemCount, commitDuration = 200, 4 * time.Second
+		mesh := &linkMesh{archive: membershiptest.New(14, 14), getEpoch: func() uint64 { return 0 }, getBytesPerSecond: func(int) int64 { return 1 << 30 }}
+		batch := addRelays(mesh.newBatch(itemCount, minRequestBytes), roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Query().Has(peerParameter) {
+				defer time.Sleep(commitDuration)
+			}
+			return mesh.RoundTrip(request)
+		}))
+		err, copyCount := batch.Run(t.Context(), acceptReceipts), 0
+		time.Sleep(time.Minute)
+		for range getRelays(batch).copies.Range {
+			copyCount++
+		}
+		if err != nil || copyCount != 7*itemCount {
+			t.Errorf("Run = %v with copyCount=%d, expected %d", err, copyCount, 7*itemCount)
+		}
+	})
+}
+
 func TestHolderThatOnlyClaimsProgressCannotHangAnUpload(t *testing.T) {
 	testWithJobs(t, func(t *testing.T) {
 		batch, claimedBytes := newMeshOf(2, nil).newBatch(make([]byte, relayedSize)), int64(0)

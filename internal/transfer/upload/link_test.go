@@ -103,7 +103,12 @@ func TestHolderThatDrainsALargeBufferIsNotCancelled(t *testing.T) {
 }
 
 func TestSlowUplinkSendsNoByteTwice(t *testing.T) {
-	const serverCount, itemCount, size = 100, 1000, 10_000
+	requireNoRepeatedBytes(t, 300, 10_000, 7) // The publisher sends every copy of these.
+	requireNoRepeatedBytes(t, 160, minRequestBytes, 1)
+}
+
+func requireNoRepeatedBytes(t *testing.T, itemCount int, size, copyCount int64) {
+	const serverCount = 100
 	largeArchive := membershiptest.New(serverCount, serverCount)
 	for _, reportsProgress := range []bool{true, false} {
 		testWithJobs(t, func(t *testing.T) {
@@ -114,8 +119,8 @@ func TestSlowUplinkSendsNoByteTwice(t *testing.T) {
 				batch.FetchProgress = nil
 			}
 			err := batch.Run(t.Context(), acceptReceipts)
-			if actual, limit := mesh.totalReadBytes.Load(), int64(1.25*itemCount*size); err != nil || actual > limit {
-				t.Errorf("reportsProgress=%t: Run = %v after byteCount=%d, expected at most %d", reportsProgress, err, actual, limit)
+			if actual, limit := mesh.totalReadBytes.Load(), copyCount*int64(itemCount)*size+int64(itemCount)*size/4; err != nil || actual > limit {
+				t.Errorf("size=%d reportsProgress=%t: Run = %v after byteCount=%d, expected at most %d", size, reportsProgress, err, actual, limit)
 			}
 		})
 	}

@@ -28,6 +28,9 @@ type pace struct {
 	// bytesPerSecond and durations are sorted.
 	bytesPerSecond []float64
 	durations      []time.Duration
+	// jobCount jobs have started. jobDurations, which is sorted, has those with a receipt.
+	jobCount     int
+	jobDurations []time.Duration
 }
 
 func insertSorted[T cmp.Ordered](values []T, value T) []T {
@@ -43,6 +46,27 @@ func (p *pace) recordReceipt(sentByteCount int64, duration time.Duration) {
 		p.bytesPerSecond = insertSorted(p.bytesPerSecond, float64(sentByteCount)/duration.Seconds())
 		p.durations = insertSorted(p.durations, duration)
 	}
+}
+
+func (p *pace) addJob() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.jobCount++
+}
+
+func (p *pace) recordJob(duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.jobDurations = insertSorted(p.jobDurations, duration)
+}
+
+// isSlowerThanOtherJobs reports whether a third of the jobs have a receipt, or duration is twice their median.
+// When all jobs are slow, the servers are busy, and further copies would only add to the load.
+func (p *pace) isSlowerThanOtherJobs(duration time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	receiptCount := len(p.jobDurations)
+	return receiptCount > 0 && (3*receiptCount >= p.jobCount || duration > 2*p.jobDurations[receiptCount/2])
 }
 
 // computeStallTimeout stretches timeout by the pace of the other holders. When all of them are

@@ -30,6 +30,8 @@ func (c *collector) recordReceipt(next event) {
 	if t.sources == nil {
 		c.pushedBytes += t.sentByteCount.Load()
 		c.pace.recordReceipt(t.sentByteCount.Load(), next.duration)
+	} else {
+		c.pace.recordJob(next.duration)
 	}
 }
 

@@ -24,18 +24,45 @@ const (
 	unmeasuredRoundTrip = 200 * time.Millisecond
 	// connectionWindowBytes is what one connection carries in a round trip.
 	connectionWindowBytes = 3 << 20
-	// A job reads from at most maxTreeServerCount sources at once, and asks each for many objects below maxSharedRequestBytes in one
-	// request. Among more servers, jobs that read those from each other deadlock until a timeout. See journal/upload-relay.md.
-	maxTreeServerCount, maxSharedRequestBytes = 32, 2 << 20
+	// Objects below maxSharedRequestBytes share a request, which spans the whole batch.
+	maxSharedRequestBytes = 2 << 20
+	// jobsPerHolder counts the needed and the spare job.
+	jobsPerHolder = 2
+	// Beyond freeRequestCount, a batch may cause one request between servers for each minRequestBytes that they relay.
+	// See journal/small-files-on-many-servers.md.
+	freeRequestCount, minRequestBytes = 256, 64 << 10
 )
 
-// IsWorthRelaying reports whether the holders of a batch with items pass them on.
-func IsWorthRelaying(items []Item) bool {
-	savedBytes := int64(0)
-	for _, item := range items {
-		savedBytes += item.Object.Size - offerBytesPerItem
+// IsRelayed reports whether the holders pass on any item of the batch.
+func (b Batch) IsRelayed() bool {
+	minSize, savedBytes := b.computeMinRelayedSize(), int64(0)
+	for _, item := range b.Items {
+		if item.Object.Size >= minSize {
+			savedBytes += item.Object.Size - offerBytesPerItem
+		}
 	}
 	return savedBytes > minRelayedBytes
+}
+
+// computeMinRelayedSize returns the size below which the publisher sends every copy of an item. A request carries what one
+// job needs from one source, and placement is random. So among many servers nearly each small copy would take its own request.
+func (b Batch) computeMinRelayedSize() int64 {
+	var largeCount, smallBytes int64
+	for _, item := range b.Items {
+		if item.Object.Size < minRequestBytes {
+			smallBytes += item.Object.Size
+		} else {
+			largeCount++
+		}
+	}
+	serverCount, copyCount := int64(len(b.Mirrors)), int64(b.Policy.HolderTarget(b.Members.StoringOperatorCount())-1)
+	countRequests := func(itemCount int64) int64 {
+		return min(itemCount*copyCount, jobsPerHolder*serverCount*(serverCount-1))
+	}
+	if countRequests(int64(len(b.Items)))-countRequests(largeCount) > freeRequestCount+smallBytes*copyCount/minRequestBytes {
+		return minRequestBytes
+	}
+	return 0
 }
 
 // router decides from where each holder receives an item. It has one round of an [assignment].
@@ -48,7 +75,6 @@ type router struct {
 	// pushes, relays and spareRelays are the new transfers. neededBytes has the size of each of relays.
 	pushes, relays, spareRelays map[placement.ServerIndex]*transfer
 	neededBytes                 []int64
-	batchFeeders                []placement.ServerIndex
 }
 
 func (c *collector) newRouter() *router {
@@ -127,13 +153,10 @@ func (r *router) listServers(index int, isSelected func(*transfer) bool) (server
 // routeItem adds an item to a transfer to each of holders. In a relayed batch the publisher sends it to one
 // server at a time, its feeder: while no holder has it, or to a holder that has twice failed to fetch it.
 func (r *router) routeItem(index int, holders []placement.ServerIndex) {
-	if !r.isRelayed {
+	if !r.isRelayed || r.Items[index].Object.Size < r.minRelayedSize {
 		for _, server := range holders {
 			r.addItem(r.pushes, server, index)
 		}
-		return
-	}
-	if r.routeThroughBatchFeeder(index, holders) {
 		return
 	}
 	signers := r.states[index].signerServers
@@ -166,7 +189,10 @@ func (r *router) listWaitingServers(index int) []placement.ServerIndex {
 }
 
 // linkHolders makes holders a tree behind origins: those that its quorum needs first, and then by link and distance. Each gets its parent as its first source, and
-// then the others, since any of them may become the feeder. Once the item has a receipt, or if a tree may deadlock, each reads from an origin.
+// then the others, since any of them may become the feeder. Once the item has a receipt, each reads from an origin.
+//
+// Jobs that read small items from each other could fill their windows with requests that wait in a cycle. So a needed
+// job reads those from a push, and a spare one from a push or a needed job.
 func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex) {
 	needed, spare := divideHolders(r, index, holders, r.rule.OperatorCount-len(origins))
 	for _, group := range [][]placement.ServerIndex{needed, spare} { // They are parts of holders.
@@ -176,17 +202,15 @@ func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex
 	}
 	successors := r.sortFeeders(index, slices.Concat(holders, r.listWaitingServers(index)))
 	isSmall := r.Items[index].Object.Size < maxSharedRequestBytes
-	mayDeadlock := isSmall && len(r.Members.Servers) > maxTreeServerCount
 	for position, server := range holders {
 		var sources []uint32
 		candidates, upstream := slices.Concat(origins, successors), origins
-		// A parent in another region would have the last small objects seconds after the feeder.
-		isSameRegion := func(other placement.ServerIndex) bool {
-			return r.Members.Servers[other].Region == r.Members.Servers[server].Region
-		}
-		isUrgent := isSmall && position < len(needed) && len(origins) > 0 && !slices.ContainsFunc(holders[:position], isSameRegion)
-		if len(r.states[index].signerServers) == 0 && !mayDeadlock && !isUrgent {
+		switch {
+		case len(r.states[index].signerServers) > 0:
+		case !isSmall:
 			upstream = slices.Concat(origins, holders[:position])
+		case position >= len(needed):
+			upstream = slices.Concat(origins, needed)
 		}
 		if len(upstream) > 0 {
 			candidates = slices.Insert(candidates, 0, r.selectParent(server, upstream))

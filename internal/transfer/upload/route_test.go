@@ -82,25 +82,77 @@ func TestJobsAskTheNextFeederAfterTheirParentAndTheFirst(t *testing.T) {
 	}
 }
 
-func TestJobsOfALargeMeshReadSmallObjectsFromTheFeeder(t *testing.T) {
-	for size, expectsFeederOnly := range map[int64]bool{10_000: true, maxSharedRequestBytes: false} {
-		const serverCount, itemCount = 60, 1000
-		batch := (&linkMesh{archive: membershiptest.New(serverCount, serverCount), getEpoch: func() uint64 { return 0 }}).newBatch(itemCount, size)
-		a := batch.newCollector().newAssignment()
-		a.assignRanked()
-		for index, holders := range a.holders {
-			a.routeItem(index, holders)
-		}
-		indirectCount := 0
-		for _, relay := range listJobs(a) {
-			for position, index := range relay.itemIndexes {
-				if push := a.pushes[placement.ServerIndex(relay.sources[position][0])]; push == nil || !slices.Contains(push.itemIndexes, index) {
-					indirectCount++
-				}
+// routeBatch returns the first transfers of a batch with an item for each of sizes.
+func routeBatch(serverCount int, sizes ...int64) assignment {
+	mesh := &linkMesh{archive: membershiptest.New(min(serverCount, 150), serverCount), getEpoch: func() uint64 { return 0 }}
+	batch := mesh.newBatch(len(sizes), 0)
+	for index, size := range sizes {
+		batch.Items[index].Object.Size = size
+	}
+	a := batch.newCollector().newAssignment()
+	a.assignRanked()
+	for index, holders := range a.holders {
+		a.routeItem(index, holders)
+	}
+	return a
+}
+
+// countIndirectCopies counts the copies of jobs whose first source has the item in none of parents.
+func countIndirectCopies(jobs map[placement.ServerIndex]*transfer, parents ...map[placement.ServerIndex]*transfer) (copyCount int) {
+	for _, job := range jobs {
+		for position, index := range job.itemIndexes {
+			if !slices.ContainsFunc(parents, func(transfers map[placement.ServerIndex]*transfer) bool {
+				parent := transfers[placement.ServerIndex(job.sources[position][0])]
+				return parent != nil && slices.Contains(parent.itemIndexes, index)
+			}) {
+				copyCount++
 			}
 		}
-		if len(a.relays) != serverCount || (indirectCount == 0) != expectsFeederOnly {
-			t.Errorf("size=%d: jobCount=%d read indirectCount=%d copies from another job, expectsFeederOnly=%t", size, len(a.relays), indirectCount, expectsFeederOnly)
+	}
+	return copyCount
+}
+
+// A request for small objects spans the batch, so jobs that read them from each other could fill their windows and wait in a cycle.
+func TestJobsWithSmallObjectsNeverWaitForEachOther(t *testing.T) {
+	for _, serverCount := range []int{7, 28, 60} {
+		for size, expectsTwoLevels := range map[int64]bool{minRequestBytes: true, maxSharedRequestBytes - 1: true, maxSharedRequestBytes: false} {
+			a := routeBatch(serverCount, slices.Repeat([]int64{size}, 1000)...)
+			indirectCount := countIndirectCopies(a.relays, a.pushes) + countIndirectCopies(a.spareRelays, a.pushes, a.relays)
+			if len(a.relays) != serverCount || (indirectCount == 0) != expectsTwoLevels {
+				t.Errorf("serverCount=%d size=%d: jobCount=%d read indirectCount=%d copies from a job of their own kind, expectsTwoLevels=%t",
+					serverCount, size, len(a.relays), indirectCount, expectsTwoLevels)
+			}
 		}
+	}
+}
+
+func TestRequestsForSmallFilesGrowOnlyWithTheServers(t *testing.T) {
+	const smallCount, smallSize, largeSize = 4999, 2500, 1 << 30
+	for serverCount, expectedCopyCount := range map[int]int64{12: 1, 96: 7, 600: 7} {
+		a := routeBatch(serverCount, append(slices.Repeat([]int64{smallSize}, smallCount), largeSize)...)
+		requestCount, pushedBytes := len(a.pushes), int64(0)
+		for _, push := range a.pushes {
+			pushedBytes += push.measureItems()
+		}
+		for _, job := range listJobs(a) {
+			firstSources := map[uint32]bool{}
+			for _, sources := range job.sources {
+				firstSources[sources[0]] = true
+			}
+			requestCount += 1 + len(firstSources)
+		}
+		if expectedBytes := largeSize + expectedCopyCount*smallCount*smallSize; requestCount > serverCount+300 || pushedBytes != expectedBytes {
+			t.Errorf("serverCount=%d: requestCount=%d pushedBytes=%d, expected at most %d and %d", serverCount, requestCount, pushedBytes, serverCount+300, expectedBytes)
+		}
+	}
+}
+
+func TestFewSmallFilesBesideALargeOneAreRelayed(t *testing.T) {
+	copyCount := 0
+	for _, push := range routeBatch(600, 1<<30, 100, 100, 100).pushes {
+		copyCount += len(push.itemIndexes)
+	}
+	if copyCount != 4 {
+		t.Errorf("the publisher sends copyCount=%d, expected one of each of the 4 files", copyCount)
 	}
 }

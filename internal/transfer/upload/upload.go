@@ -131,6 +131,7 @@ type collector struct {
 	failures       map[signing.PublicKey]error
 	stalledServers []placement.ServerIndex
 	isRelayed      bool
+	minRelayedSize int64
 	startTime      time.Time
 	// starved holds the transfers that have ended with errStarved since the last assignment.
 	starved          []*transfer
@@ -159,7 +160,7 @@ func (b Batch) newCollector() *collector {
 	return &collector{
 		Batch: b, table: placement.New(b.Members, b.Policy.ShardBits), rule: changeset.NewReceiptRule(b.Policy, b.Members),
 		states: make([]itemState, len(b.Items)), failures: map[signing.PublicKey]error{},
-		isRelayed: IsWorthRelaying(b.Items),
+		isRelayed: b.IsRelayed(), minRelayedSize: b.computeMinRelayedSize(),
 		startTime: time.Now(), starvationCounts: map[placement.ServerIndex]int{},
 		running: map[*transfer]bool{}, events: make(chan event), slots: make(chan struct{}, maxTransferCount),
 	}
@@ -287,6 +288,8 @@ func (c *collector) startTransfer(ctx context.Context, t *transfer) {
 	}
 	if t.sources == nil {
 		c.pushCount++
+	} else {
+		c.pace.addJob()
 	}
 	c.updatePushPhase()
 	byteCount := t.measureItems()
