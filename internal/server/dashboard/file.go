@@ -53,7 +53,8 @@ func countHolders(current *page, id content.ID, addedEpoch uint64) (total holder
 
 // isNew reports whether receipts still stand in for the audits of entry.
 func (d *dashboard) isNew(now time.Time, entry manifest.Entry) bool {
-	return now.Sub(d.dateEpoch(entry.StoredEpoch()).Time) < d.resolvePolicy().ReceiptGracePeriod
+	policy := d.resolvePolicy()
+	return now.Sub(d.dateEpoch(entry.StoredEpoch()).Time) < policy.ReceiptGracePeriod+repair.ComputeAuditDelay(d.config.Ledger.Current().Members, &policy)
 }
 
 func (d *dashboard) buildFileDetail(current *page, tree manifest.Tree, entry manifest.Entry) (fileDetail, error) {

@@ -70,7 +70,7 @@ type chosenRepairer struct {
 // checkEmergency reports whether this server is one of those that must repair the shard now.
 func (p *Planner) checkEmergency(v *view, window shardWindow) (_ Emergency, mustRepair bool) {
 	shard := window.shard
-	if !p.isFilled[shard] || p.isInGracePeriod(shard, v.Now) {
+	if !p.isFilled[shard] || p.isStarting(v.Now) || p.isNewShard(v, window, v.requiredEpoch) {
 		return Emergency{}, false
 	}
 	state := p.emergencies[shard]

@@ -88,7 +88,11 @@ func (s *scenario) publish() { s.epoch++; s.summary.LastAddedEpoch = s.epoch }
 func (s *scenario) getInput() Input {
 	var servers []*audit.ServerStatus
 	for _, server := range s.servers {
-		servers = append(servers, new(*server)) // A snapshot is immutable.
+		copied := new(*server)         // A snapshot is immutable.
+		if copied.Claimed.Epoch == 0 { // A server without a shard attests its epoch too.
+			copied.Claimed.Epoch = s.epoch
+		}
+		servers = append(servers, copied)
 	}
 	return Input{Now: s.now, Snapshot: audit.NewSnapshot(s.now, s.members, s.policy.ShardBits, servers), Epoch: s.epoch, Summarize: func(shard uint32) ShardSummary {
 		if shard != testShard {

@@ -50,7 +50,10 @@ type ShardHealth struct {
 
 // CopyTimers returns a planner on which [Planner.MeasureHealth] gives the same result as on p, and may run while p plans.
 func CopyTimers(p *Planner) *Planner {
-	return &Planner{policy: p.policy, self: p.self, startedAt: p.startedAt, epochs: slices.Clone(p.epochs), filledAt: maps.Clone(p.filledAt)}
+	return &Planner{
+		policy: p.policy, self: p.self, startedAt: p.startedAt,
+		epochs: slices.Clone(p.epochs), reportedEpochs: slices.Clone(p.reportedEpochs), firstFiles: maps.Clone(p.firstFiles),
+	}
 }
 
 // MeasureHealth scans every shard, and the files of those below the target that a holder has only in part. It changes no timer.
@@ -72,7 +75,7 @@ func (p *Planner) MeasureHealth(input Input) Health {
 			continue
 		}
 		health.ShardCount++
-		window, epoch := shardWindow{shard, v.findWindow(shard, usable)}, v.getRequiredEpoch(shard)
+		window, epoch := shardWindow{shard, v.findWindow(shard, usable)}, min(summary.LastAddedEpoch, v.auditedEpoch)
 		holders, missingIDs := v.appendHolders(buffer[:0], window, epoch, selectAudited)
 		earlierNoHolderCount := health.FileCountByHolders[0]
 		atRisk, completeHolderCount := ShardHealth{Shard: shard, HolderCount: math.MaxInt}, v.countCopies(holders, shard, nil)
@@ -108,7 +111,7 @@ func (p *Planner) MeasureHealth(input Input) Health {
 			completeCount--
 		}
 		record(completeHolderCount, completeCount)
-		if _, isNew := p.filledAt[shard]; isNew {
+		if p.isNewShard(v, window, v.auditedEpoch) {
 			health.NewFileCount += atRisk.FileCount
 		} else if atRisk.FileCount > 0 {
 			health.NoHolderFileCount += health.FileCountByHolders[0] - earlierNoHolderCount - unknown.noHolderCount

@@ -76,9 +76,10 @@ type Planner struct {
 	self      signing.PublicKey
 	startedAt time.Time
 
-	epochs []epochObservation // Oldest first.
-	// filledAt holds when each shard received its first file, during the grace period after that.
-	filledAt       map[uint32]time.Time
+	// epochs is the history of this server's epoch, and reportedEpochs that of [findReportedEpoch].
+	epochs, reportedEpochs epochHistory
+	// firstFiles holds when each shard received its first file, until the audits of that are due.
+	firstFiles     map[uint32]epochObservation
 	isFilled       []bool
 	lastAddedEpoch uint64
 
@@ -106,11 +107,6 @@ type Planner struct {
 	plannedAt  time.Time
 }
 
-type epochObservation struct {
-	at    time.Time
-	epoch uint64
-}
-
 type shardWindow struct {
 	shard   uint32
 	servers []placement.ServerIndex
@@ -120,7 +116,7 @@ type shardWindow struct {
 func NewPlanner(policy membership.Policy, self signing.PublicKey, startedAt time.Time) *Planner {
 	return &Planner{
 		policy: policy, self: self, startedAt: startedAt,
-		filledAt: map[uint32]time.Time{}, auditLags: map[uint32]auditLag{}, emergencies: map[uint32]*emergencyState{},
+		firstFiles: map[uint32]epochObservation{}, auditLags: map[uint32]auditLag{}, emergencies: map[uint32]*emergencyState{},
 	}
 }
 
@@ -134,7 +130,7 @@ func (p *Planner) Plan(input Input) Plan {
 		return p.plan
 	}
 	p.isVerified, p.plannedAt = v.isVerified, v.Now
-	if !p.basis.update(v, p.lastAddedEpoch, p.isStarting(v.Now), len(p.filledAt)) && !p.hadTimers {
+	if !p.basis.update(v, p.lastAddedEpoch, p.isStarting(v.Now), len(p.firstFiles)) && !p.hadTimers {
 		return p.plan
 	}
 	plan := Plan{Emergencies: map[uint32]Emergency{}, Revision: p.plan.Revision + 1}
@@ -197,44 +193,8 @@ func (p *Planner) Plan(input Input) Plan {
 	plan.AtRisk = attestation.NewShardSet(slices.AppendSeq(p.waitingShards, maps.Keys(p.emergencies))...)
 	plan.OwnCopies, plan.UrgentOwnCopies = attestation.NewShardSet(ownCopies...), attestation.NewShardSet(urgentOwnCopies...)
 	plan.FirstCopies, plan.Uncopied = firstCopies.listShards()
-	p.plan, p.hadTimers = plan, isPostponed || len(p.auditLags)+len(p.emergencies) > 0
+	p.plan, p.hadTimers = plan, isPostponed || len(p.firstFiles)+len(p.auditLags)+len(p.emergencies) > 0
 	return plan
-}
-
-// observeEpoch records when each epoch, and each shard's first file, became known.
-func (p *Planner) observeEpoch(input Input) {
-	if len(p.epochs) == 0 || p.epochs[len(p.epochs)-1].epoch != input.Epoch {
-		p.epochs = append(p.epochs, epochObservation{input.Now, input.Epoch})
-		isFirst := p.isFilled == nil
-		if isFirst {
-			p.isFilled = make([]bool, p.policy.ShardCount())
-		}
-		for shard, wasFilled := range p.isFilled {
-			summary := input.Summarize(uint32(shard))
-			p.lastAddedEpoch = max(p.lastAddedEpoch, summary.LastAddedEpoch)
-			if !wasFilled && summary.FileCount > 0 {
-				p.isFilled[shard] = true
-				if !isFirst {
-					p.filledAt[uint32(shard)] = input.Now
-				}
-			}
-		}
-	}
-	cutoff := input.Now.Add(-p.policy.ReceiptGracePeriod)
-	for len(p.epochs) > 1 && !p.epochs[1].at.After(cutoff) {
-		p.epochs = p.epochs[1:]
-	}
-	for shard, filledAt := range p.filledAt {
-		if !filledAt.After(cutoff) {
-			delete(p.filledAt, shard)
-		}
-	}
-}
-
-// isInGracePeriod reports whether audits of shard are not due yet.
-func (p *Planner) isInGracePeriod(shard uint32, now time.Time) bool {
-	_, isNew := p.filledAt[shard]
-	return isNew || p.isStarting(now)
 }
 
 func (p *Planner) isStarting(now time.Time) bool {

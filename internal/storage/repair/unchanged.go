@@ -10,9 +10,9 @@ import (
 // producing epochs and attestations, but not another basis.
 type planBasis struct {
 	table *placement.Table
-	// Epochs after lastAddedEpoch add no file, so requiredEpoch is capped at it.
-	lastAddedEpoch, requiredEpoch uint64
-	isStarting                    bool
+	// Epochs after lastAddedEpoch add no file, so the other two are capped at it.
+	lastAddedEpoch, requiredEpoch, auditedEpoch uint64
+	isStarting                                  bool
 	// newShardCount falls when the grace period of a shard ends. It rises only with lastAddedEpoch.
 	newShardCount int
 	servers       []serverBasis
@@ -25,9 +25,10 @@ type serverBasis struct {
 
 // update records the basis of v, and reports whether it differs from the previous one.
 func (b *planBasis) update(v *view, lastAddedEpoch uint64, isStarting bool, newShardCount int) (isChanged bool) {
-	requiredEpoch := min(v.requiredEpoch, lastAddedEpoch)
+	requiredEpoch, auditedEpoch := min(v.requiredEpoch, lastAddedEpoch), min(v.auditedEpoch, lastAddedEpoch)
 	isChanged = b.table != v.table || b.lastAddedEpoch != lastAddedEpoch || b.requiredEpoch != requiredEpoch || b.isStarting != isStarting ||
-		b.newShardCount != newShardCount
+		b.newShardCount != newShardCount || b.auditedEpoch != auditedEpoch
+	b.auditedEpoch = auditedEpoch
 	if b.table != v.table {
 		b.servers = make([]serverBasis, len(v.servers))
 	}

@@ -21,8 +21,8 @@ type view struct {
 	self       *audit.ServerStatus // Nil if the membership lacks this server.
 	// target is the number of holders of a shard. At threshold or fewer, repair starts at once.
 	target, threshold int
-	// requiredEpoch is the newest epoch whose files are past the receipt grace period.
-	requiredEpoch uint64
+	// requiredEpoch is the newest epoch whose claims are due, and auditedEpoch the newest whose audits are.
+	requiredEpoch, auditedEpoch uint64
 	// reportDelay is how long a repair may stay unreported.
 	reportDelay time.Duration
 	// oversizedServers are the verified servers that attest some shard as oversized.
@@ -42,9 +42,7 @@ func (p *Planner) newView(input Input) *view {
 			v.oversizedServers = append(v.oversizedServers, server)
 		}
 	}
-	if len(p.epochs) > 0 && input.Now.Sub(p.epochs[0].at) >= p.policy.ReceiptGracePeriod {
-		v.requiredEpoch = p.epochs[0].epoch
-	}
+	v.requiredEpoch, v.auditedEpoch = p.findDueEpoch(input.Now), p.findDueEpoch(input.Now.Add(-ComputeAuditDelay(members, &p.policy)))
 	return v
 }
 
