@@ -17,9 +17,9 @@ func (c *Client) NewPublisher(key Key) *Publisher {
 	return (*Publisher)(publish.NewPublisher(c.session, key))
 }
 
-// MergeAbandonedHistories repeats the changes of files that one server has confirmed and a recovery has lost, and then
+// MergeAbandonedHistories repeats, in one epoch, the changes of files that one server has confirmed and a recovery has lost, and
 // records those histories as merged, which lets every server release them. The key must have no prefixes. If a change is undecided,
-// the error is [ErrConflict]. If a file is missing, it is [ErrUnavailable]. Nothing of that history is then merged. Calling it again is harmless, and resumes.
+// the error is [ErrConflict]. If a file is missing, it is [ErrUnavailable]. Nothing is then merged. Calling it again is harmless, and resumes.
 func (p *Publisher) MergeAbandonedHistories(ctx context.Context, options MergeOptions) (MergeResult, error) {
 	return (*publish.Publisher)(p).MergeAbandonedHistories(ctx, options)
 }

@@ -12,40 +12,46 @@ import (
 
 // MergeOptions configures Publisher.MergeAbandonedHistories.
 type MergeOptions struct {
-	// FetchPlan sends choices as JSON to the server's admin listener, and decodes into plan its next step.
+	// FetchPlan sends choices as JSON to the server's admin listener, and decodes its answer into plan.
 	FetchPlan func(ctx context.Context, choices, plan any) error
-	// Overwrite lists the files and directories in which the lost replacements, deletions and retirements are repeated,
+	// Overwrite lists the files and directories in which the lost changes that need a decision are repeated,
 	// and Keep those in which the archive's versions stay. "/" is the root, and the longest match applies.
 	// A lost addition to a kept directory other than the root is saved under recovered/.
 	Overwrite, Keep []string
 	// FindLocalCopy returns the file in which that server may store the content with id.
 	FindLocalCopy func(id identity.Hash) string
-	// SkipMissing gives up the files that no reachable server stores.
+	// SkipMissing gives up the files of which every active server has answered that it has no intact copy.
 	SkipMissing bool
-	// DryRun describes the oldest history, and changes nothing.
+	// DryRun describes the merge, and changes nothing.
 	DryRun bool
 }
 
 // MergeResult lists paths by what a merge has done to them.
 type MergeResult struct {
 	// HistoryCount is 0 if the server had nothing to merge.
-	HistoryCount int      `json:"history_count"`
-	Saved        []string `json:"saved"`
-	Deleted      []string `json:"deleted"`
-	Retired      []string `json:"retired"`
-	// Undecided lists the lost changes that would end a version at a path that neither Overwrite nor Keep matches.
+	HistoryCount int `json:"history_count"`
+	// LastEpochs has the last epoch of each of those histories, and Unreadable describes each that the server cannot read whole.
+	LastEpochs []uint64 `json:"last_epochs"`
+	Unreadable []string `json:"unreadable"`
+	Saved      []string `json:"saved"`
+	Deleted    []string `json:"deleted"`
+	Retired    []string `json:"retired"`
+	// Undecided lists the lost changes that need a decision, at a path that neither Overwrite nor Keep matches.
 	Undecided []UndecidedChange `json:"undecided"`
-	// Missing lists the files that no reachable server stores.
+	// LeftRetired lists the lost saves whose content another history has retired.
+	LeftRetired []string `json:"left_retired"`
+	// Missing lists the files of which no server has an intact copy.
 	Missing   []string        `json:"missing"`
 	Conflicts []MergeConflict `json:"conflicts"`
 	// OtherChanges describes what only its signers can repeat: changes of members and settings, purges and tags.
 	OtherChanges []string `json:"other_changes"`
 }
 
-// UndecidedChange is a lost change of a version that a later publication may have confirmed as unchanged.
+// UndecidedChange is a lost change that could undo what a later command has confirmed.
 type UndecidedChange struct {
 	Path string `json:"path"`
-	// Change is "replaced", "deleted" or "retired".
+	// Change is "replaced", "deleted" or "retired"; "added", to a top-level directory that the archive has changed; or "republished",
+	// if the archive has retired the content with the same reason as the lost history, which still has it.
 	Change string `json:"change"`
 }
 

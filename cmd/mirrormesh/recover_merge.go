@@ -21,20 +21,21 @@ func newRecoverMergeCommand(global *globalOptions) *cobra.Command {
 		Use: "merge", Short: "Publish again the changes that a recovery has lost", Args: cobra.NoArgs,
 		Long: `Publish again the changes of files that this running server had confirmed, and a recovery has lost.
 
-Lost additions return by themselves. A lost replacement, deletion or retirement would end a version that a later
-publish may have confirmed, so the command lists those and changes nothing until --overwrite or --keep names each.
-A lost file whose path the archive has changed or keeps is saved under recovered/. So is a lost addition
-to a directory that --keep names, other than /.
+A lost replacement, deletion or retirement could end a version that a later publish has confirmed, and a lost addition
+could mix two versions of a directory that the archive has changed. The command lists those, and changes nothing until
+--overwrite or --keep names each. A lost file whose path the archive has changed or keeps is saved under recovered/.
+Content that either history has retired stays retired.
 
-Files are read from any server that has kept them. Afterwards each server deletes its abandoned ledger, unless that
-has later changes: run the command there too. Review --dry-run first, since former voters can forge a lost history.`,
+Files are read from any server that has kept them, and appear in one epoch. Afterwards each server deletes its abandoned
+ledger, unless that has later changes. Run --dry-run beside each server first, and merge beside the one with the latest
+lost epoch. Read that list, since former voters can forge a lost history.`,
 		Example: "  mirrormesh recover merge --config /etc/mirrormesh/config.toml --key publisher.key --dry-run\n" +
 			"  mirrormesh recover merge --config /etc/mirrormesh/config.toml --key publisher.key --overwrite / --keep survey/2026",
 	}
 	command.Flags().StringVar(&keyFile, "key", "", "sign with the publisher key in `FILE`, which must have no prefixes")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the changes only")
-	command.Flags().BoolVar(&options.SkipMissing, "skip-missing", false, "give up, for good, the files that no reachable server stores")
-	command.Flags().StringArrayVar(&options.Overwrite, "overwrite", nil, "repeat the lost replacements, deletions and retirements in the file or directory `PATH`; may be repeated")
+	command.Flags().BoolVar(&options.SkipMissing, "skip-missing", false, "give up, for good, the files of which no server has an intact copy")
+	command.Flags().StringArrayVar(&options.Overwrite, "overwrite", nil, "repeat the undecided lost changes in the file or directory `PATH`; may be repeated")
 	command.Flags().StringArrayVar(&options.Keep, "keep", nil, "keep the archive's versions in the file or directory `PATH`; may be repeated, and the longest match applies")
 	_ = command.MarkFlagRequired("key") // It fails only for an unknown flag.
 	return attachLocalServer(command, func(command *cobra.Command, server *localServer, _ []string) error {
@@ -51,7 +52,7 @@ has later changes: run the command there too. Review --dry-run first, since form
 		server.supplyArchiveFile(global)
 		return global.runWithClient(command.ErrOrStderr(), func(archive *client.Client) error {
 			result, err := archive.NewPublisher(key).MergeAbandonedHistories(command.Context(), options)
-			if err != nil && len(result.Missing)+len(result.Undecided) == 0 {
+			if err != nil && result.HistoryCount == 0 {
 				return err
 			}
 			return errors.Join(err, global.printResult(command, result, func(output io.Writer) { printMerge(output, result, options.DryRun, err == nil) }))
@@ -60,6 +61,9 @@ has later changes: run the command there too. Review --dry-run first, since form
 }
 
 func printMerge(output io.Writer, result client.MergeResult, isDryRun, isComplete bool) {
+	for _, epoch := range result.LastEpochs {
+		printLine(output, "Lost history up to epoch %d", epoch)
+	}
 	for index, paths := range [][]string{result.Retired, result.Deleted, result.Saved, result.Missing} {
 		for _, path := range paths {
 			printLine(output, "%-9s  %s", []string{"retired", "deleted", "saved", "missing"}[index], escapeText(path))
@@ -67,6 +71,9 @@ func printMerge(output io.Writer, result client.MergeResult, isDryRun, isComplet
 	}
 	for _, change := range result.Undecided {
 		printLine(output, "undecided  %s: the lost history %s it", escapeText(change.Path), change.Change)
+	}
+	for _, path := range result.LeftRetired {
+		printLine(output, "not saved  %s: another history has retired its content", escapeText(path))
 	}
 	for _, conflict := range result.Conflicts {
 		if conflict.SavedAs == "" {
@@ -80,6 +87,9 @@ func printMerge(output io.Writer, result client.MergeResult, isDryRun, isComplet
 	}
 	for _, line := range result.OtherChanges {
 		printLine(output, "  %s", escapeText(line))
+	}
+	for _, line := range result.Unreadable {
+		printLine(output, "Warning: %s", escapeText(line))
 	}
 	switch {
 	case !isComplete:

@@ -95,3 +95,62 @@ func TestMergeReturnsTheLostSavesFromEveryHolder(t *testing.T) {
 	mesh.waitForAbandonedLedgers(returning, 0)
 	mesh.requireText(mesh.run(append(merge, key)...), "no lost changes")
 }
+
+// One server has the only copy of a file that the archive has as retired. The lost history has also moved a file, and corrected another.
+func TestMergeChangesNothingBeforeItHasEveryFile(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	mesh.hasFormerCheats = true // On the lost history, a server takes the challenges for other files as invalid.
+	servers, key := mesh.State().Servers, mesh.State().PublisherKey
+	retire := func(path string) []string {
+		return []string{"retire", path, "--key", key, "--reason", "withdrawn", "--yes"}
+	}
+	mesh.publishVersion(map[string][]byte{"draft": []byte("moved"), "republished": []byte("republished"), "corrected": []byte("wrong")})
+	mesh.run(retire("store/republished")...)
+	mesh.require(mesh.Backup(testnet.Names(servers[:2])...))
+	mesh.run(retire("store/corrected")...)
+	saved := map[string][]byte{"final": []byte("moved"), "republished": []byte("republished"), "corrected": []byte("right")}
+	lostEpoch, _ := mesh.publishVersion(saved, "--keep-extra", "--allow-retired", "--restore")
+	mesh.run(retire("store/draft")...)
+	mesh.requireOneRootPerEpoch()
+	local, holder := servers[2], servers[3]
+	formatPath := func(server testnet.Server) string {
+		return objectstore.FormatObjectPath(server.DataDirectory, content.DescribeBytes(saved["republished"]).ID)
+	}
+
+	mesh.restoreWithoutAnchors(servers[:2])
+	operatorKey := filepath.Join(t.TempDir(), "operator.key")
+	mesh.require(os.WriteFile(operatorKey, mesh.State().Topology.DeriveKey("operator/"+local.Operator).EncodePEM(), 0o600))
+	mesh.recoverArchive(servers[:2], "--key", operatorKey)
+	returnServer := func(server testnet.Server) {
+		mesh.require(mesh.Start(server.Name))
+		mesh.waitUntilHalted(server, "recover accept")
+		mesh.run("recover", "accept", "--config", server.ConfigFile)
+		mesh.waitForAbandonedLedgers([]testnet.Server{server}, 1)
+	}
+	returnServer(local)
+	for _, server := range servers[:3] {
+		mesh.require(os.RemoveAll(formatPath(server)))
+	}
+	listing := string(mesh.run("ls", "-r"))
+	merge := []string{"recover", "merge", "--config", local.ConfigFile, "--key", key, "--overwrite", "/"}
+	mesh.requireExitCode(5, "did not answer", append(merge, "--skip-missing")...)
+	mesh.requireExitCode(4, "skipped", append(retire("store/corrected"), "--epoch", lostEpoch)...)
+	if actual := string(mesh.run("ls", "-r")); actual != listing {
+		t.Fatalf("listing=%q, expected the unchanged %q", actual, listing)
+	}
+
+	returnServer(holder)
+	mesh.require(testnet.WaitUntil(mesh.newContext(), func() error {
+		_, err := mesh.RunProduct(t.Context(), append(merge, "--dry-run")...) // The holder's address takes a moment to spread.
+		return err
+	}))
+	mesh.requireText(mesh.run(merge...), "3 saved, 0 deleted, 2 retired")
+	for name, expected := range saved {
+		if actual := mesh.run("get", "store/"+name, "-o", "-"); string(actual) != string(expected) {
+			t.Errorf("name=%s has content=%q, expected %q", name, actual, expected)
+		}
+	}
+	mesh.requireExitCode(4, "withdrawn", "get", "store/draft", "-o", "-")
+	mesh.requireExitCode(4, "withdrawn", "get", "blake3:"+content.DescribeBytes([]byte("wrong")).ID.String(), "-o", "-")
+	mesh.waitForAbandonedLedgers(servers[2:], 0)
+}

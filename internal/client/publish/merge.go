@@ -12,12 +12,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/merge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/upload"
 )
 
-func newUndecidedChange(operation changeset.Operation) model.UndecidedChange {
-	return model.UndecidedChange{Path: operation.Path, Change: map[changeset.Kind]string{changeset.Replace: "replaced", changeset.Delete: "deleted", changeset.Retire: "retired"}[operation.Kind]}
-}
+// mergeStageName is the same for every merge of a key, so that a repeated one resumes.
+const mergeStageName = "recover merge"
 
 func addOperations(r *model.MergeResult, operations []changeset.Operation) {
 	lists := map[changeset.Kind]*[]string{changeset.Add: &r.Saved, changeset.Replace: &r.Saved, changeset.Delete: &r.Deleted, changeset.Retire: &r.Retired}
@@ -26,10 +28,11 @@ func addOperations(r *model.MergeResult, operations []changeset.Operation) {
 	}
 }
 
-func addHistory(r *model.MergeResult, plan merge.Plan) {
-	r.HistoryCount++
-	r.Conflicts = append(r.Conflicts, slicemap.Convert(plan.Conflicts, func(conflict merge.Conflict) model.MergeConflict { return model.MergeConflict(conflict) })...)
-	r.OtherChanges = append(r.OtherChanges, plan.OtherChanges...)
+// describePlan sets every field of r but those that list operations and missing files.
+func describePlan(r *model.MergeResult, plan merge.Plan) {
+	r.HistoryCount, r.LastEpochs, r.Unreadable, r.LeftRetired, r.OtherChanges = len(plan.LastEpochs), plan.LastEpochs, plan.Unreadable, plan.LeftRetired, plan.OtherChanges
+	r.Conflicts = slicemap.Convert(plan.Conflicts, func(conflict merge.Conflict) model.MergeConflict { return model.MergeConflict(conflict) })
+	r.Undecided = slicemap.Convert(plan.Undecided, func(change merge.Undecided) model.UndecidedChange { return model.UndecidedChange(change) })
 }
 
 // historyMerge is the state of one call of [Publisher.MergeAbandonedHistories].
@@ -38,12 +41,14 @@ type historyMerge struct {
 	options model.MergeOptions
 	choices merge.Choices
 	sources lostSources
+	owner   changeset.StageOwner
 	result  model.MergeResult
 }
 
 // MergeAbandonedHistories implements client.Publisher.MergeAbandonedHistories.
 func (p *Publisher) MergeAbandonedHistories(ctx context.Context, options model.MergeOptions) (model.MergeResult, error) {
-	m := &historyMerge{publication: &publication{Publisher: p}, options: options, sources: lostSources{publisher: p, findLocalCopy: options.FindLocalCopy}}
+	m := &historyMerge{publication: &publication{Publisher: p}, options: options}
+	m.sources = lostSources{publication: m.publication, findLocalCopy: options.FindLocalCopy, openers: map[content.Object]lostObjectOpener{}}
 	var overwriteErr, keepErr error
 	m.choices.Overwrite, overwriteErr = parseDirectories(options.Overwrite)
 	m.choices.Keep, keepErr = parseDirectories(options.Keep)
@@ -54,11 +59,9 @@ func (p *Publisher) MergeAbandonedHistories(ctx context.Context, options model.M
 	if err == nil {
 		m.members, err = p.fetchAuthorizedMembership(ctx, "")
 	}
-	for isDone := false; err == nil && !isDone; {
-		err = retryOutdatedPlan(p.Timeout, func() (err error) {
-			isDone, err = m.runStep(ctx)
-			return err
-		})
+	if err == nil {
+		m.owner = newStageOwner(p.client)
+		err = retryOutdatedPlan(p.Timeout, func() error { return m.runPlan(ctx) })
 	}
 	if err == nil && m.result.HistoryCount > 0 && !options.DryRun {
 		err = WaitUntilVisible(ctx, p.client, p.client.Epoch().Number)
@@ -88,62 +91,112 @@ func (m *historyMerge) fetchPlan(ctx context.Context) (merge.Plan, error) {
 	})
 }
 
-func (m *historyMerge) runStep(ctx context.Context) (isDone bool, _ error) {
+// runPlan changes nothing before every change is decided and every file is found.
+func (m *historyMerge) runPlan(ctx context.Context) error {
 	plan, err := m.fetchPlan(ctx)
-	if err != nil || plan.Directory == "" {
-		return true, err
+	if err != nil || len(plan.LastEpochs) == 0 {
+		return err
 	}
-	// Nothing changes before every change is decided and every file is found: a history that is merged in part
-	// must not count as merged, and an older holder's merge would then undo that part.
-	m.result.Undecided = slicemap.Convert(plan.Undecided, newUndecidedChange)
+	describePlan(&m.result, plan)
 	if len(plan.Undecided) > 0 && !m.options.DryRun {
-		return false, fmt.Errorf("%w: %d lost changes would end a version that a later publish may have confirmed, such as %q; "+
+		return fmt.Errorf("%w: %d lost changes could undo what a later command has confirmed, such as %q; "+
 			"repeat them with --overwrite PATH, or decline them with --keep PATH", model.ErrConflict, len(plan.Undecided), plan.Undecided[0].Path)
 	}
-	missing, err := m.sources.locateObjects(ctx, plan.Additions)
-	m.result.Missing = append(m.result.Missing, missing...)
-	if err != nil {
-		return false, err
+	m.planEpoch, m.publication.options.AllowPurged = plan.Epoch, plan.SavesPurged
+	if m.result.Missing, err = m.sources.locateObjects(ctx, plan.Operations); err != nil {
+		return err
 	}
-	if len(missing) > 0 && !m.options.SkipMissing {
-		return false, fmt.Errorf("%w: no reachable server stores %d lost files, such as %q; start their holders, or give them up with --skip-missing",
+	if missing := m.result.Missing; len(missing) > 0 && !m.options.SkipMissing {
+		return fmt.Errorf("%w: no server of the archive has an intact copy of %d lost files, such as %q; admit or restore their holders, or give them up with --skip-missing",
 			model.ErrUnavailable, len(missing), missing[0])
 	}
-	plan.Additions = slices.DeleteFunc(plan.Additions, func(operation changeset.Operation) bool { return !m.sources.isFound(operation.Object) })
-	switch {
-	case m.options.DryRun:
-		addOperations(&m.result, slices.Concat(plan.Removals, plan.Additions))
-		addHistory(&m.result, plan)
-		return true, nil
-	case len(plan.Removals) > 0:
-		return false, m.certifyOperations(ctx, plan.Removals)
-	case len(plan.Additions) > 0:
-		return false, m.certifyOperations(ctx, plan.Additions)
+	fetched := plan.FilePlan
+	if plan.FilePlan = plan.OmitObjects(m.sources.isMissing); m.options.DryRun {
+		addOperations(&m.result, plan.Operations)
+		addOperations(&m.result, plan.LaterRetirements)
+		return nil
 	}
-	for hashes := range slices.Chunk(plan.HeaderHashes, changeset.MaxMergedHashCount) {
-		if err := m.saveItems(ctx, &batchSave{draft: draft{body: changeset.Publication{MergedHashes: changeset.SortHashes(hashes)}}}); err != nil {
-			return false, err
+	for step, getRest, exists := plan.SplitFirstStep(); exists; {
+		epoch, err := m.certifyStep(ctx, step, fetched)
+		if err != nil {
+			return err
 		}
+		addOperations(&m.result, step.Operations)
+		fetched = merge.FilePlan{}
+		step, getRest, exists = getRest(epoch).SplitFirstStep()
 	}
-	addHistory(&m.result, plan)
-	return false, nil
+	return nil
 }
 
-// certifyOperations takes operations that all have an object, or all have none.
-func (m *historyMerge) certifyOperations(ctx context.Context, operations []changeset.Operation) error {
+// certifyStep returns the epoch of step. Its operations pass through a stage, whose objects are stored like saved ones,
+// so a failure changes no path. fetched is the plan that step begins, or zero.
+func (m *historyMerge) certifyStep(ctx context.Context, step merge.Step, fetched merge.FilePlan) (epoch uint64, err error) {
+	stage := openStageWriter(ctx, m.Publisher, mergeStageName, m.owner)
+	defer stage.close()
+	body := changeset.Publication{MergedHashes: step.Hashes}
+	if err = m.stageOperations(ctx, stage, step.Operations); err == nil && len(fetched.Operations) > 0 {
+		body.Precondition, err = m.confirmPlan(ctx, fetched)
+	}
+	if err != nil {
+		return 0, err
+	}
+	final, err := stage.commit(ctx, body)
+	if err != nil {
+		return 0, err
+	}
+	return final.certifiedEpoch.Load(), nil
+}
+
+// stageOperations uploads and certifies those of operations that stage lacks.
+func (m *historyMerge) stageOperations(ctx context.Context, stage *stageWriter, operations []changeset.Operation) error {
+	var saves, removals []changeset.Operation
+	for _, operation := range operations {
+		switch isStaged, err := stage.mergeOperation(operation); {
+		case err != nil:
+			return err
+		case isStaged:
+		case operation.Kind.HasObject():
+			saves = append(saves, operation)
+		default:
+			removals = append(removals, operation)
+		}
+	}
 	measure := func(operation changeset.Operation) (int, int64) {
 		return maxOperationBytes + len(operation.Path) + len(operation.Reason), operation.Object.Size
 	}
-	for _, batch := range splitBatches(operations, streamingLimits, measure) {
-		save := &batchSave{draft: draft{body: changeset.Publication{Operations: batch}}, substitution: &upload.Substitution{Delay: maxSubstitutionDelay}}
-		if batch[0].Kind.HasObject() {
-			save.items = slicemap.Convert(batch, func(operation changeset.Operation) upload.Item { return m.sources.newItem(ctx, operation) })
-			save.body.MergedHashes = changeset.SortHashes(changeset.ListMergeMarks(batch))
-		}
-		if err := m.saveItems(ctx, save); err != nil {
-			return err
-		}
-		addOperations(&m.result, batch)
+	return runBatches(ctx, m.Timeout/4, func(ctx context.Context, window *batchWindow) error {
+		return startBatches(ctx, window, append(saves, removals...), measure, func(batch []changeset.Operation, gate submissionGate) error {
+			save := &batchSave{
+				draft:             draft{body: changeset.Publication{Operations: batch, Stage: stage.newBatchChange()}},
+				prepareSubmission: gate, substitution: &upload.Substitution{Delay: computeSubstitutionDelay(m.Timeout)},
+			}
+			for _, operation := range batch {
+				if operation.Kind.HasObject() {
+					save.items = append(save.items, m.sources.newItem(ctx, operation))
+				}
+			}
+			return m.saveItems(ctx, save)
+		})
+	})
+}
+
+// confirmPlan follows the uploads, which may take hours. It returns errPlanOutdated if the archive has changed in a way that concerns fetched,
+// and otherwise the precondition that its unchanged directories stay so until the commit.
+func (m *historyMerge) confirmPlan(ctx context.Context, fetched merge.FilePlan) (*changeset.Precondition, error) {
+	plan, err := m.fetchPlan(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if len(plan.Undecided) > 0 || plan.CommitMark != fetched.CommitMark || !slices.Equal(plan.Operations, fetched.Operations) || !slices.Equal(plan.LaterRetirements, fetched.LaterRetirements) {
+		return nil, errPlanOutdated
+	}
+	ranges := slicemap.Convert(plan.UnchangedDirectories, manifest.NewDirectoryRange)
+	if len(ranges) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(ranges, func(a, b manifest.PathRange) int { return cmp.Compare(a.Start, b.Start) })
+	if len(ranges) > changeset.MaxPreconditionRangeCount || len(signing.Encode(ranges)) > manifest.MaxRowValueBytes/2 {
+		ranges = []manifest.PathRange{{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}}
+	}
+	return &changeset.Precondition{Epoch: plan.Epoch, Ranges: ranges}, nil
 }

@@ -116,6 +116,9 @@ func (p *Publisher) selectRetiredVersions(ctx context.Context, path string, opti
 	if newestEpoch := p.client.Epoch().Number; options.Epoch > newestEpoch {
 		return nil, session.NewUnknownEpochError(options.Epoch, newestEpoch)
 	}
+	if err := p.client.CheckSkippedEpoch(ctx, options.Epoch); err != nil {
+		return nil, err
+	}
 	var files []model.File
 	var isKnown, hasSelection bool
 	// The rules can restore a version that format 1 purged, once its bytes are published again.

@@ -12,29 +12,28 @@ import (
 // has confirmed a version as unchanged, so only the publisher can decide that. Each element is the path of a file
 // or a directory, and "" is the root. The longest match applies.
 type Choices struct {
-	// Overwrite repeats the lost replacements, deletions and retirements.
+	// Overwrite repeats every change that would otherwise be [Undecided].
 	Overwrite []string `json:"overwrite"`
 	// Keep makes each of them a [Conflict], and each lost addition too unless the match is the root.
 	Keep []string `json:"keep"`
 }
 
-// Validate refuses a path that both lists have, or that matches no version of archive.
-func (c Choices) Validate(archive manifest.Tree) error {
+// Validate refuses a path that both lists have, or that matches no version in any of trees.
+func (c Choices) Validate(trees ...manifest.Tree) error {
 	for index, path := range slices.Concat(c.Overwrite, c.Keep) {
 		if index < len(c.Overwrite) && slices.Contains(c.Keep, path) {
 			return fmt.Errorf("path=%q is named both to overwrite and to keep", path)
 		}
-		if path == "" {
-			continue
+		var reader treeReader
+		isFound := path == ""
+		for _, tree := range trees {
+			isFound = isFound || len(reader.readHistory(tree, path)) > 0
+			reader.recordError(tree.Scan(path+"/", manifest.Key{}, func(manifest.Entry) bool { isFound = true; return false }))
 		}
-		_, isFound, err := archive.Latest(path)
-		if err == nil && !isFound {
-			err = archive.Scan(path+"/", manifest.Key{}, func(manifest.Entry) bool { isFound = true; return false })
-		}
-		if err != nil {
-			return err
+		if reader.err != nil {
+			return reader.err
 		} else if !isFound {
-			return fmt.Errorf("path=%q is no file or directory of the archive", path)
+			return fmt.Errorf("path=%q is no file or directory of the archive or of a lost history", path)
 		}
 	}
 	return nil

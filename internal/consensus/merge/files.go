@@ -1,284 +1,311 @@
-// Package merge plans how the changes of an abandoned history return to the archive.
-//
-// Invariants: a plan ends a version only at a path that [Choices] overwrites, and replaces or deletes it only while the
-// archive has the content that the abandoned history started from; every lost version that was not retired becomes readable;
-// and a plan depends only on the two states and the choices, so repeating an interrupted merge is harmless. Nothing here signs or sends.
 package merge
 
 import (
 	"cmp"
-	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/slicemap"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
-// RecoveredDirectory receives the lost versions that cannot have their own path.
-const RecoveredDirectory = "recovered"
-
-// Conflict is a path that both histories have changed, or that [Choices] keeps. The archive keeps its own state.
-type Conflict struct {
-	Path string `json:"path"`
-	// SavedAs is the path of the lost version, or empty if the abandoned history deleted or retired Path.
-	SavedAs string `json:"saved_as,omitempty"`
-}
-
-// FilePlan is the next step of a merge. Apply nothing while an operation is Undecided.
-// Otherwise apply Removals if there are any, or else Additions; then plan again.
-type FilePlan struct {
-	// Undecided holds the operations that would end a version at a path without a choice.
-	Undecided []changeset.Operation `json:"undecided"`
-	Removals  []changeset.Operation `json:"removals"`
-	Additions []changeset.Operation `json:"additions"`
-	Conflicts []Conflict            `json:"conflicts"`
-	// PurgedPaths have a version that only the abandoned history has purged.
-	PurgedPaths []string `json:"-"`
-}
-
-// IsDone reports whether the archive has every change that it can take.
-func (p FilePlan) IsDone() bool { return len(p.Undecided)+len(p.Removals)+len(p.Additions) == 0 }
-
-// PlanFiles compares archive, which has table, with the changes of lost after afterEpoch, an epoch of lost that archive has or has merged.
-func PlanFiles(lost, archive manifest.Tree, table manifest.Table, afterEpoch uint64, choices Choices) (FilePlan, error) {
-	p := planner{lost: lost, archive: archive, table: table, afterEpoch: afterEpoch, choices: choices, retirements: map[manifest.Key]bool{}}
-	lastPath := ""
-	err := lost.ScanChanged("", manifest.Key{}, afterEpoch, func(entry manifest.Entry) bool {
-		if entry.Path != lastPath {
-			lastPath = entry.Path
-			p.planPath(entry.Path)
-		}
-		return p.err == nil
-	})
-	p.plan.Conflicts = slices.Compact(p.plan.Conflicts)
-	return p.plan, cmp.Or(err, p.err)
-}
-
-type planner struct {
-	lost, archive manifest.Tree
-	table         manifest.Table
-	afterEpoch    uint64
-	choices       Choices
-	plan          FilePlan
-	// retirements has the versions whose retirement is planned.
-	retirements map[manifest.Key]bool
-	// err is the first failure to read a tree. The plan is then invalid.
-	err error
-}
-
-// history holds the versions of one path, oldest first.
-type history []manifest.Entry
-
-// find returns the first version for which isMatch is true, or the zero entry.
-func (h history) find(isMatch func(manifest.Entry) bool) manifest.Entry {
-	if index := slices.IndexFunc(h, isMatch); index >= 0 {
-		return h[index]
+// PlanFiles plans the merge of all of lost, the latest history first. To an earlier one, the changes of a later one count as the archive's.
+func PlanFiles(archive History, lost []History, choices Choices) (FilePlan, error) {
+	p := &planner{archive: archive, choices: choices, isCommitEpoch: map[uint64]bool{}, edited: map[string]history{}, hasAddition: map[string]bool{}}
+	commitEpochs := p.listCommitEpochs(archive.Table)
+	for _, epoch := range commitEpochs {
+		p.isCommitEpoch[epoch] = true
 	}
-	return manifest.Entry{}
+	p.plan.CommitMark = hashCommit(len(commitEpochs))
+	for index, history := range lost {
+		(&historyPlanner{planner: p, lost: history, commitEpoch: p.findMark(archive.Table, hashCommittedHistory(history))}).planHistory(slices.Concat([]History{archive}, lost[:index], lost[index+1:]))
+	}
+	if p.err != nil {
+		return FilePlan{}, p.err
+	}
+	p.deriveOperations()
+	for _, paths := range []*[]string{&p.plan.UnchangedDirectories, &p.plan.LeftRetired, &p.plan.PurgedPaths, &p.plan.RestoredPaths} {
+		slices.Sort(*paths)
+		*paths = slices.Compact(*paths)
+	}
+	slices.SortFunc(p.plan.Conflicts, func(a, b Conflict) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.SavedAs, b.SavedAs)) })
+	slices.SortFunc(p.plan.Undecided, func(a, b Undecided) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Change, b.Change)) })
+	p.plan.Conflicts, p.plan.Undecided = slices.Compact(p.plan.Conflicts), slices.Compact(p.plan.Undecided)
+	return p.plan, p.err
 }
 
-// findShared returns the version that both histories have from before they parted, or the zero entry.
-func (h history) findShared(version manifest.Entry) manifest.Entry {
-	return h.find(func(entry manifest.Entry) bool {
-		return entry.AddedEpoch == version.AddedEpoch && entry.Object == version.Object
-	})
+// historyPlanner adds the changes of one lost history to a plan.
+type historyPlanner struct {
+	*planner
+	lost History
+	// commitEpoch is that of an interrupted merge that has committed this history, or 0.
+	commitEpoch uint64
+	withdrawals map[withdrawalKey]withdrawal
+	// isChanged is by each top-level directory that the archive has changed. A data set can have any depth, so no deeper one counts as separate.
+	isChanged map[string]bool
 }
 
-// countVersions counts the versions with object that are retired, or those that are not.
-func (h history) countVersions(object content.Object, isRetired bool) (count int) {
-	for _, entry := range h {
-		if entry.Object == object && entry.IsRetired() == isRetired {
-			count++
+// planHistory plans every removal before any addition, which may need the name of a removed file.
+func (p *historyPlanner) planHistory(others []History) {
+	paths := p.listChangedPaths(p.lost.Tree, p.lost.AfterEpoch)
+	if len(paths)+len(p.lost.Skipped) == 0 {
+		return
+	}
+	contents := p.indexContents(paths)
+	if p.withdrawals = map[withdrawalKey]withdrawal{}; len(contents.isSaved) > 0 {
+		for _, other := range others {
+			p.findWithdrawals(other, contents)
 		}
 	}
-	return count
+	p.findChangedDirectories()
+	if p.commitEpoch != 0 {
+		for _, path := range paths {
+			p.planRetirements(path, p.readHistory(p.lost.Tree, path))
+		}
+	} else if len(paths) > 0 {
+		p.plan.Marks = slices.Insert(p.plan.Marks, 0, hashCommittedHistory(p.lost)) // The commit has room for the first marks.
+		changes := slicemap.Convert(paths, p.planRemovals)
+		for index, path := range paths {
+			p.planSaves(path, changes[index])
+		}
+	}
+	for _, version := range p.lost.Skipped {
+		p.planSkipped(version)
+	}
 }
 
-func exists(entry manifest.Entry) bool { return entry.AddedEpoch != 0 }
+// getTopDirectory returns "" for a file of the root.
+func getTopDirectory(path string) string { return path[:max(0, strings.IndexByte(path, '/'))] }
 
-func (p *planner) readHistory(tree manifest.Tree, path string) (versions history) {
-	err := tree.Scan(path, manifest.Key{}, func(entry manifest.Entry) bool {
-		if entry.Path == path {
-			versions = append(versions, entry)
+func (p *historyPlanner) findChangedDirectories() {
+	p.isChanged = map[string]bool{}
+	for _, path := range slices.AppendSeq(p.listChangedPaths(p.archive.Tree, p.lost.SharedEpoch), maps.Keys(p.edited)) {
+		if directory := getTopDirectory(path); directory != "" && !p.isChanged[directory] {
+			lost, kept := p.readHistory(p.lost.Tree, path), p.readPlanned(path)
+			final := lost.find(manifest.Entry.IsLive)
+			hasEndedFinal := exists(final) && !exists(kept.find(manifest.Entry.IsLive)) &&
+				slices.ContainsFunc(kept, func(version manifest.Entry) bool {
+					return version.Object == final.Object && !isEndedInBoth(version, lost)
+				})
+			p.isChanged[directory] = hasEndedFinal || p.hasPublishedVersion(lost, kept)
 		}
-		return entry.Path == path
+	}
+}
+
+// isEndedInBoth reports whether lost has ended version too, which the archive has ended.
+func isEndedInBoth(version manifest.Entry, lost history) bool {
+	shared := lost.findShared(version)
+	return exists(shared) && !shared.IsLive()
+}
+
+// hasPublishedVersion reports whether kept has a version that neither lost nor an earlier merge has added.
+func (p *historyPlanner) hasPublishedVersion(lost, kept history) bool {
+	return slices.ContainsFunc(kept, func(version manifest.Entry) bool {
+		return !exists(lost.findShared(version)) && !p.isAddedByMerge(version)
 	})
-	p.err = cmp.Or(p.err, err)
-	return versions
 }
 
 // findFirstLostChange returns the first epoch in which lost added or ended a version and kept did not, or 0.
-func (p *planner) findFirstLostChange(lost, kept history) uint64 {
+func (p *historyPlanner) findFirstLostChange(lost, kept history) uint64 {
 	for _, version := range lost {
 		shared := kept.findShared(version)
-		if version.AddedEpoch > p.afterEpoch && !exists(shared) {
+		if version.AddedEpoch > p.lost.AfterEpoch && !exists(shared) {
 			return version.AddedEpoch
 		}
-		if ended := version.EndedEpoch(); ended > p.afterEpoch && ended != shared.EndedEpoch() {
+		if ended := version.EndedEpoch(); ended > p.lost.AfterEpoch && ended != shared.EndedEpoch() {
 			return ended
 		}
 	}
 	return 0
 }
 
-func (p *planner) planPath(path string) {
-	lost, kept := p.readHistory(p.lost, path), p.readHistory(p.archive, path)
-	final := lost.find(manifest.Entry.IsLive)
+// pathChange is what the two histories have done to the live version of a path.
+type pathChange uint8
+
+const (
+	notChanged pathChange = iota
+	changedByLost
+	// retiredByBoth is a retirement with the same reason in both. A publisher may have decided it again, or
+	// a merge of the first release of format 4 may have repeated it and then failed.
+	retiredByBoth
+	changedByBoth
+)
+
+func (p *historyPlanner) classifyChange(lost, kept history) pathChange {
+	firstEpoch := p.findFirstLostChange(lost, kept)
+	if firstEpoch == 0 {
+		return notChanged
+	}
+	prior, current := lost.find(func(entry manifest.Entry) bool { return entry.IsLiveAt(firstEpoch - 1) }), kept.find(manifest.Entry.IsLive)
+	switch shared := kept.findShared(prior); {
+	case p.hasPublishedVersion(lost, kept):
+	case current.Object == prior.Object:
+		return changedByLost
+	case !exists(current) && prior.IsRetired() && shared.SupersededEpoch == 0 && shared.Reason == prior.Reason:
+		return retiredByBoth
+	}
+	return changedByBoth
+}
+
+// planRemovals repeats the retirements and the deletion of path.
+func (p *historyPlanner) planRemovals(path string) pathChange {
+	lost, kept := p.readHistory(p.lost.Tree, path), p.readPlanned(path)
+	change := p.classifyChange(lost, kept)
+	p.planRetirements(path, lost)
+	current := p.readPlanned(path).find(manifest.Entry.IsLive)
+	if before := kept.find(manifest.Entry.IsLive); change == notChanged && before != current && before.Object == lost.find(manifest.Entry.IsLive).Object {
+		return changedByLost // An earlier merge let the retired version stand for a later one with its content.
+	}
+	if change == notChanged || !exists(current) || exists(lost.find(manifest.Entry.IsLive)) {
+		return change
+	}
+	if change == changedByLost && p.mayEnd(path, "deleted") {
+		p.endVersion(current, changeset.Delete, "")
+	} else {
+		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: path})
+	}
+	return change
+}
+
+// planRetirements repeats the retirements of one path, and lists its purges and restorations.
+func (p *historyPlanner) planRetirements(path string, lost history) {
+	kept := p.readPlanned(path)
 	for _, version := range lost {
-		if shared := kept.findShared(version); version.PurgedEpoch > p.afterEpoch && exists(shared) && shared.PurgedEpoch == 0 {
+		if version.RetiredEpoch > p.lost.AfterEpoch {
+			p.planRetirement(version, lost)
+		}
+		if shared := kept.findShared(version); version.RestoredEpoch > p.lost.AfterEpoch && !version.IsRetired() && exists(shared) && shared.RestoredEpoch == 0 {
+			p.plan.RestoredPaths = append(p.plan.RestoredPaths, path)
+		}
+		isUnpurged := func(entry manifest.Entry) bool { return entry.Object == version.Object && entry.PurgedEpoch == 0 }
+		if version.PurgedEpoch > p.lost.AfterEpoch && slices.ContainsFunc(slices.Concat(kept, p.readPlanned(p.findCopyPath(version))), isUnpurged) {
 			p.plan.PurgedPaths = append(p.plan.PurgedPaths, path)
 		}
-		switch {
-		case version.RetiredEpoch > p.afterEpoch:
-			p.planRetirement(version, lost, kept)
-		case version.AddedEpoch <= p.afterEpoch, version.Object == final.Object, isRetiredSince(version, lost, kept):
-		case kept.countVersions(version.Object, false) == 0:
-			p.planCopy(version)
-		}
-	}
-	if firstEpoch := p.findFirstLostChange(lost, kept); firstEpoch != 0 && !isRetiredSince(final, lost, kept) {
-		p.planFinalState(path, lost.find(func(entry manifest.Entry) bool { return entry.IsLiveAt(firstEpoch - 1) }), final, lost, kept)
 	}
 }
 
-// isRetiredSince reports whether the archive has retired the content of version by a decision of its own. A merge does not undo that.
-func isRetiredSince(version manifest.Entry, lost, kept history) bool {
-	return kept.countVersions(version.Object, true) > lost.countVersions(version.Object, true)
-}
-
-// hasPublishedVersion reports whether kept has a version that neither lost nor a merge has added.
-func hasPublishedVersion(p *planner, lost, kept history) bool {
-	return slices.ContainsFunc(kept, func(version manifest.Entry) bool {
-		isMerged, err := changeset.IsAddedByMerge(p.table, version)
-		p.err = cmp.Or(p.err, err)
-		return !isMerged && !exists(lost.findShared(version))
-	})
-}
-
-// planFinalState repeats the change of path from prior to final. Either is the zero entry if the path had no file.
-func (p *planner) planFinalState(path string, prior, final manifest.Entry, lost, kept history) {
-	current := kept.find(manifest.Entry.IsLive)
-	// An earlier step may have retired prior.
-	isUnchanged := current.Object == prior.Object || (!exists(current) && prior.IsRetired())
-	if exists(current) {
-		_, isKept := p.choices.findChoice(path)
-		isUnchanged = isUnchanged && !isKept
-	} else if isUnchanged {
-		isUnchanged = !forbidsAddition(p.choices, path) && !hasPublishedVersion(p, lost, kept)
+// mayEnd reports whether the plan may end a version of path. It is true for an undecided change too, which it lists.
+func (p *historyPlanner) mayEnd(path, change string) bool {
+	isOverwritten, isKept := p.choices.findChoice(path)
+	if !isOverwritten && !isKept {
+		p.plan.Undecided = append(p.plan.Undecided, Undecided{Path: path, Change: change})
 	}
-	switch {
-	case final.Object == current.Object:
-	case isUnchanged && !exists(final):
-		if !prior.IsRetired() {
-			p.addOperation(changeset.Operation{Kind: changeset.Delete, Path: path, Prior: changeset.VersionOf(current)})
-		}
-	case isUnchanged && !p.hasPathConflict(p.archive, path):
-		p.addVersion(path, final, kept)
-	case !exists(final):
-		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: path})
-	default:
-		p.planCopy(final)
-		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: path, SavedAs: p.findCopyPath(final)})
-	}
+	return !isKept
 }
 
-// planRetirement retires version in the archive, or else what an earlier merge has made of it.
+// planRetirement retires version in the archive and, unless lost still has its content at that path, whatever stands for it after an earlier merge.
 // A publisher's later save of the same content stays.
-func (p *planner) planRetirement(version manifest.Entry, lost, kept history) {
-	if shared := kept.findShared(version); exists(shared) {
-		// The archive may have had this retirement, by a format 1 replacement, and have restored the version since.
-		if shared.RestoredEpoch == 0 || shared.SupersededEpoch != version.RetiredEpoch {
-			p.addRetirement(shared, version.Reason)
-		}
+func (p *historyPlanner) planRetirement(version manifest.Entry, lost history) {
+	kept := p.readPlanned(version.Path)
+	targets := history{kept.findShared(version)}
+	// The archive may have had this retirement, by a format 1 replacement, and have restored the version since.
+	if shared := targets[0]; shared.RestoredEpoch != 0 && shared.SupersededEpoch == version.RetiredEpoch {
 		return
 	}
-	if lost.countVersions(version.Object, false) > 0 {
-		return
-	}
-	for _, target := range slices.Concat(kept, p.readHistory(p.archive, p.findCopyPath(version))) {
-		if target.Object != version.Object || target.IsRetired() || exists(lost.findShared(target)) {
-			continue
+	if !lost.hasReadable(version.Object) {
+		targets = slices.Clone(kept)
+		for _, other := range lost {
+			if other.Object == version.Object {
+				targets = append(targets, p.readPlanned(p.findCopyPath(other))...)
+			}
 		}
-		isMerged, err := changeset.IsAddedByMerge(p.table, target)
-		if p.err = cmp.Or(p.err, err); isMerged {
-			p.addRetirement(target, version.Reason)
-		} else {
+	}
+	for _, target := range targets {
+		shared := lost.findShared(target)
+		switch isOwn := exists(shared) && shared.Path == target.Path; {
+		case target.Object != version.Object || target.IsRetired() || (isOwn && target.Key() != version.Key()):
+		case p.commitEpoch != 0 && (target.IsLive() || target.AddedEpoch >= p.commitEpoch):
+		case (isOwn || p.isAddedByMerge(target)) && p.mayRetire(target, version.Path):
+			p.endVersion(target, changeset.Retire, version.Reason)
+		default:
 			p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: target.Path})
 		}
 	}
 }
 
-func (p *planner) addRetirement(version manifest.Entry, reason string) {
-	if !version.IsRetired() && !p.retirements[version.Key()] {
-		p.retirements[version.Key()] = true
-		p.addOperation(changeset.Operation{Kind: changeset.Retire, Path: version.Path, Prior: changeset.VersionOf(version), Reason: reason})
+// mayRetire applies to a copy the choice of its own path, or else that of lostPath.
+func (p *historyPlanner) mayRetire(target manifest.Entry, lostPath string) bool {
+	if isOverwritten, isKept := p.choices.findChoice(target.Path); isOverwritten || isKept {
+		return isOverwritten
+	}
+	return p.mayEnd(lostPath, "retired")
+}
+
+// planSaves saves the live version of path, and a copy of each other readable version whose content the path lacks.
+func (p *historyPlanner) planSaves(path string, change pathChange) {
+	lost := p.readHistory(p.lost.Tree, path)
+	final := lost.find(manifest.Entry.IsLive)
+	if exists(final) && change != notChanged {
+		p.planFinalVersion(final, change)
+	}
+	before, kept := p.readHistory(p.archive.Tree, path), p.readPlanned(path)
+	// The retirement of a live version ends the restorability of the earlier ones.
+	retiresLive := slices.ContainsFunc(kept, func(entry manifest.Entry) bool { return entry.EndedEpoch() == plannedEpoch && entry.IsRetired() })
+	for _, version := range lost {
+		isNew := version.AddedEpoch > p.lost.AfterEpoch && !exists(before.findShared(version))
+		isCopied := (isNew || before.hasReadable(version.Object)) && !kept.hasReadable(version.Object) && (change == notChanged || version.Object != final.Object)
+		if !version.IsRetired() && (isCopied || (retiresLive && version.RestoredEpoch > p.lost.AfterEpoch)) {
+			p.planCopy(version)
+		}
 	}
 }
 
-// planCopy saves version under [RecoveredDirectory].
-func (p *planner) planCopy(version manifest.Entry) {
-	path := p.findCopyPath(version)
-	if len(p.readHistory(p.archive, path)) == 0 {
-		p.addVersion(path, version, nil)
+func (p *historyPlanner) planFinalVersion(final manifest.Entry, change pathChange) {
+	path := final.Path
+	current := p.readPlanned(path).find(manifest.Entry.IsLive)
+	if current.Object == final.Object {
+		return
+	}
+	if change != changedByBoth && !p.isPathBlocked(path) {
+		if !p.maySave(final) {
+			return
+		}
+		if exists(current) && p.mayEnd(path, "replaced") {
+			p.endVersion(current, changeset.Replace, "")
+			p.addVersion(path, final)
+			return
+		}
+		if !exists(current) && p.mayAdd(path, change) {
+			p.addVersion(path, final)
+			return
+		}
+	}
+	if copyPath := p.planCopy(final); copyPath != "" {
+		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: path, SavedAs: copyPath})
 	}
 }
 
-// addVersion gives path, whose versions in the archive are kept, the content of version.
-func (p *planner) addVersion(path string, version manifest.Entry, kept history) {
-	operation := changeset.Operation{Kind: changeset.Add, Path: path, Object: version.Object, ModifiedUnix: version.ModifiedUnix}
-	if len(kept) > 0 {
-		operation.Prior = changeset.VersionOf(kept[len(kept)-1])
-	}
-	if operation.Prior.IsLive() {
-		operation.Kind = changeset.Replace
-	}
-	p.addOperation(operation)
-}
-
-// addOperation is the only writer of the plan's operations. Every kind but an addition ends a version, and needs a choice.
-func (p *planner) addOperation(operation changeset.Operation) {
-	isOverwritten, isKept := p.choices.findChoice(operation.Path)
-	switch isAllowed := operation.Kind == changeset.Add || isOverwritten; {
-	case isAllowed && operation.Kind.HasObject():
-		p.plan.Additions = append(p.plan.Additions, operation)
-	case isAllowed:
-		p.plan.Removals = append(p.plan.Removals, operation)
-	case isKept:
-		p.plan.Conflicts = append(p.plan.Conflicts, Conflict{Path: operation.Path})
-	default:
-		p.plan.Undecided = append(p.plan.Undecided, operation)
-	}
-}
-
-// hasPathConflict reports whether tree has a file under path, or a file in place of a directory above it.
-func (p *planner) hasPathConflict(tree manifest.Tree, path string) (hasConflict bool) {
-	err := tree.ScanLive(path+"/", manifest.Key{}, manifest.NewestEpoch, func(manifest.Entry) bool {
-		hasConflict = true
+// mayAdd is mayEnd for an addition, which would mix two versions of a directory that the archive has changed.
+func (p *historyPlanner) mayAdd(path string, change pathChange) bool {
+	directory := getTopDirectory(path)
+	if forbidsAddition(p.choices, path) {
 		return false
-	})
-	for end := strings.LastIndexByte(path, '/'); end > 0 && err == nil && !hasConflict; end = strings.LastIndexByte(path[:end], '/') {
-		var latest manifest.Entry
-		latest, _, err = tree.Latest(path[:end])
-		hasConflict = exists(latest) && latest.IsLive()
 	}
-	p.err = cmp.Or(p.err, err)
-	return hasConflict
+	if p.isChanged[directory] || change == retiredByBoth {
+		return p.mayEnd(path, "added")
+	}
+	if isOverwritten, _ := p.choices.findChoice(path); !isOverwritten && directory != "" {
+		p.plan.UnchangedDirectories = append(p.plan.UnchangedDirectories, directory)
+	}
+	return true
 }
 
-// findCopyPath returns the path of the copy of version: under [RecoveredDirectory] or, if another file is or was in its way, under
-// that name with a number. One that would be too long ends with the hash instead.
-func (p *planner) findCopyPath(version manifest.Entry) string {
-	for root, number := RecoveredDirectory, 2; ; root, number = fmt.Sprintf("%s-%d", RecoveredDirectory, number), number+1 {
-		directory := fmt.Sprintf("%s/epoch-%d/", root, version.AddedEpoch)
-		path := directory + version.Path
-		if len(path) > manifest.MaxPathBytes {
-			path = directory + version.Object.ID.String()
-		}
-		copies := p.readHistory(p.archive, path)
-		if (len(copies) == 0 || copies[0].Object == version.Object) && !p.hasPathConflict(p.archive, path) && !p.hasPathConflict(p.lost, path) {
-			return path
-		}
+// planCopy saves version under [RecoveredDirectory], unless an earlier merge has. It returns the path of the copy, or "" if its content stays retired.
+func (p *historyPlanner) planCopy(version manifest.Entry) string {
+	path := p.findCopyPath(version)
+	copies := p.readPlanned(path)
+	if copies.hasReadable(version.Object) {
+		return path
 	}
+	if len(copies) > 0 {
+		p.plan.LeftRetired = append(p.plan.LeftRetired, version.Path)
+		return ""
+	}
+	if !p.maySave(version) {
+		return ""
+	}
+	p.addVersion(path, version)
+	return path
 }

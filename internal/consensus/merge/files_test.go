@@ -1,7 +1,9 @@
 package merge
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,13 +24,26 @@ var testArchive = membershiptest.New(1, 1)
 type branch struct {
 	*testing.T
 	*changesettest.MemoryState
+	// baseEpoch is the last one that a fork shares with the branch that it first left.
+	baseEpoch uint64
+	// reason is that of its retirements.
+	reason string
 }
 
 func (b branch) tryApply(operations ...changeset.Operation) error {
 	return b.tryPublication(changeset.Publication{Operations: operations})
 }
 
+// StorePages implements [changeset.PageStore].
+func (b branch) StorePages(pages []*manifest.Page) error {
+	for _, page := range pages {
+		b.Tree.Source.(manifest.PageSet).Add(page)
+	}
+	return nil
+}
+
 func (b branch) tryPublication(publication changeset.Publication) error {
+	b.Pages = b
 	result, rejections, err := b.Build([]changeset.Change{changesettest.SignAt(testArchive, b.Members, b.Header.Epoch, publication)}, 1)
 	if err != nil || len(rejections) > 0 {
 		return fmt.Errorf("operations=%+v: rejections=%v err=%w", publication.Operations, rejections, err)
@@ -37,13 +52,16 @@ func (b branch) tryPublication(publication changeset.Publication) error {
 	return nil
 }
 
-// tryStep applies "PATH=CONTENT", "-PATH" for a deletion, or "!PATH" for a retirement of the newest version, as one epoch.
+// tryStep applies "PATH=CONTENT", "-PATH" for a deletion, or "!PATH" and "<PATH" for a retirement of the newest and the oldest readable version, as one epoch.
 func (b branch) tryStep(step string) error {
 	switch path, data, _ := strings.Cut(step, "="); step[0] {
 	case '-':
 		return b.tryApply(changesettest.Delete(b.Tree, path[1:]))
 	case '!':
-		return b.tryApply(changesettest.Retire(b.Tree, path[1:], "test"))
+		return b.tryApply(changesettest.Retire(b.Tree, path[1:], b.reason))
+	case '<':
+		first := new(treeReader).readHistory(b.Tree, path[1:]).find(func(entry manifest.Entry) bool { return !entry.IsRetired() })
+		return b.tryApply(changesettest.RetireVersion(first, b.reason))
 	default:
 		return b.tryApply(changesettest.Put(b.Tree, path, []byte(data)))
 	}
@@ -60,28 +78,54 @@ func (b branch) applySteps(steps string) branch {
 func (b branch) fork(skippedEpochCount uint64) branch {
 	copied := *b.MemoryState
 	copied.Header.Epoch += skippedEpochCount
-	return branch{b.T, &copied}
+	return branch{b.T, &copied, cmp.Or(b.baseEpoch, b.Header.Epoch), fmt.Sprint("reason ", copied.Header.Epoch/100)}
 }
 
 var overwriteAll = Choices{Overwrite: []string{""}}
 
+func (b branch) toHistory(afterEpoch uint64) History {
+	return History{Tree: b.Tree, Table: b.Table, HeaderHash: b.Header.Hash(), SharedEpoch: min(b.baseEpoch, afterEpoch), AfterEpoch: afterEpoch}
+}
+
+func (b branch) planMerge(choices Choices, lost ...History) FilePlan {
+	plan, err := PlanFiles(b.toHistory(0), lost, choices)
+	require.NoError(b, err)
+	return plan
+}
+
+// applyPlan certifies at most publicationCount publications of plan, as the command does, and reports whether those were all.
+func (b branch) applyPlan(files FilePlan, publicationCount int) bool {
+	for plan := (Plan{FilePlan: files}); ; {
+		step, getRest, exists := plan.SplitFirstStep()
+		if !exists {
+			return true
+		}
+		publications := []changeset.Publication{{MergedHashes: step.Hashes}}
+		if len(step.Operations) > 0 {
+			commit := &changeset.StageChange{Action: changeset.StageCommit, Name: "merge"}
+			for _, operation := range step.Operations {
+				commit.Contents.AddOperation(operation)
+			}
+			batch := changeset.Publication{Operations: step.Operations, Stage: &changeset.StageChange{Action: changeset.StageBatch, Name: "merge"}}
+			publications = []changeset.Publication{batch, {Stage: commit, MergedHashes: step.Hashes}}
+		}
+		for _, publication := range publications {
+			if publicationCount--; publicationCount < 0 {
+				return false
+			}
+			require.NoError(b, b.tryPublication(publication))
+		}
+		plan = getRest(b.Header.Epoch)
+	}
+}
+
 // merge changes nothing while an operation is undecided.
 func (b branch) merge(lost branch, afterEpoch uint64, choices Choices) FilePlan {
-	for range 4 {
-		plan, err := PlanFiles(lost.Tree, b.Tree, b.Table, afterEpoch, choices)
-		switch {
-		case err != nil:
-		case plan.IsDone() || len(plan.Undecided) > 0:
-			return plan
-		case len(plan.Removals) > 0:
-			err = b.tryApply(plan.Removals...)
-		default:
-			err = b.tryPublication(changeset.Publication{Operations: plan.Additions, MergedHashes: changeset.SortHashes(changeset.ListMergeMarks(plan.Additions))})
-		}
-		require.NoError(b, err)
+	plan := b.planMerge(choices, lost.toHistory(afterEpoch))
+	if len(plan.Undecided) == 0 {
+		b.applyPlan(plan, math.MaxInt)
 	}
-	b.Fatal("the merge needs more than three steps")
-	return FilePlan{}
+	return plan
 }
 
 func (b branch) listEntries() (entries []manifest.Entry) {
@@ -112,7 +156,7 @@ func (b branch) describe(isSelected func(manifest.Entry) bool) string {
 func selectAll(manifest.Entry) bool { return true }
 
 func newBranch(t *testing.T, steps string) branch {
-	return branch{t, changesettest.NewMemoryState(testArchive.Genesis)}.applySteps(steps)
+	return branch{T: t, MemoryState: changesettest.NewMemoryState(testArchive.Genesis), reason: "reason 0"}.applySteps(steps)
 }
 
 func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
@@ -217,7 +261,7 @@ func TestMergeEndsAVersionOnlyByChoice(t *testing.T) {
 		base := newBranch(t, unchanged)
 		lost, archive := base.fork(0).applySteps("d/a=1 -d/b !d/c -d2 e=1"), base.fork(100)
 		plan := archive.merge(lost, base.Header.Epoch, test.choices)
-		if actual := archive.describe(selectAll); actual != test.expected || len(plan.Undecided) != test.undecidedCount || plan.IsDone() != (test.undecidedCount == 0) {
+		if actual := archive.describe(selectAll); actual != test.expected || len(plan.Undecided) != test.undecidedCount {
 			t.Errorf("choices=%q: versions=%q undecided=%+v, expected %q and undecidedCount=%d", test.choices, actual, plan.Undecided, test.expected, test.undecidedCount)
 		}
 	}
@@ -281,8 +325,8 @@ func TestRestoredVersionIsNoLostRetirement(t *testing.T) {
 	withdrawn := restored
 	withdrawn.RetiredEpoch, withdrawn.Reason = 7, "withdrawn"
 	for expectedCount, lost := range []manifest.Entry{replaced, withdrawn} {
-		plan, err := PlanFiles(buildTree(t, lost, live), buildTree(t, restored, live), manifest.Table{}, 0, overwriteAll)
-		if err != nil || len(plan.Removals) != expectedCount || len(plan.Additions) > 0 {
+		plan, err := PlanFiles(History{Tree: buildTree(t, restored, live)}, []History{{Tree: buildTree(t, lost, live)}}, overwriteAll)
+		if err != nil || len(plan.Operations) != expectedCount || (expectedCount > 0 && plan.Operations[0].Kind != changeset.Retire) {
 			t.Errorf("reason=%q: PlanFiles = %+v, %v; expected removalCount=%d", lost.Reason, plan, err, expectedCount)
 		}
 	}
@@ -324,10 +368,115 @@ func TestKnownIssueMergeForgetsARetiredAddition(t *testing.T) {
 	knownissue.ExpectFailure(t, isFound && latest.IsRetired(), "versions=%q after the merge of a retired path=b", archive.describe(selectAll))
 }
 
-func TestKnownIssueMergeAddsToARepublishedDirectory(t *testing.T) {
-	base := newBranch(t, "d/a=0")
-	lost, archive := base.fork(0).applySteps("d/a=1 d/b=1"), base.fork(100).applySteps("d/a=2")
-	archive.merge(lost, base.Header.Epoch, Choices{Keep: []string{""}})
-	actual := archive.describe(func(entry manifest.Entry) bool { return entry.IsLive() && strings.HasPrefix(entry.Path, "d/") })
-	knownissue.ExpectFailure(t, actual == "d/a=2", "live versions=%q after a merge that keeps the root", actual)
+func TestAdditionToAChangedDirectoryNeedsAChoice(t *testing.T) {
+	for _, test := range []struct {
+		choices        Choices
+		kept, expected string
+	}{
+		{Choices{}, "d/a=2", "-d/a=0 d/a=2 d/z=0"},
+		{Choices{}, "-d/a", "-d/a=0 d/z=0"},
+		{Choices{}, "e/a=2", "d/a=0 d/new/b=1 d/z=0 e/a=2 f/b=1"},
+		{Choices{Keep: []string{""}}, "d/a=2", "-d/a=0 d/a=2 d/z=0 f/b=1 recovered/epoch-3/d/new/b=1"},
+		{overwriteAll, "d/a=2", "-d/a=0 d/a=2 d/new/b=1 d/z=0 f/b=1"},
+	} {
+		base := newBranch(t, "d/a=0 d/z=0")
+		lost, archive := base.fork(0).applySteps("d/new/b=1 f/b=1"), base.fork(100).applySteps(test.kept)
+		archive.merge(lost, base.Header.Epoch, test.choices)
+		if actual := archive.describe(selectAll); actual != test.expected {
+			t.Errorf("choices=%q kept=%q: versions=%q, expected %q", test.choices, test.kept, actual, test.expected)
+		}
+	}
+}
+
+func TestRetiredContentStaysRetiredAtEveryPath(t *testing.T) {
+	for _, test := range []struct{ name, lost, kept, expected string }{
+		{"another path", "b=0", "!a", "!a=0"},
+		{"superseded", "b=0 b=1", "!a", "!a=0 b=1"},
+		{"retired and saved again", "!a a=0", "!a", "!a=0"},
+		{"saved again by the archive", "b=0", "!a c=0", "!a=0 b=0 c=0"},
+		{"move", "b=0 !a", "", "!a=0 b=0"},
+	} {
+		base := newBranch(t, "a=0")
+		lost, archive := base.fork(0).applySteps(test.lost), base.fork(100).applySteps(test.kept)
+		archive.merge(lost, base.Header.Epoch, overwriteAll)
+		if actual := archive.describe(selectAll); actual != test.expected {
+			t.Errorf("%s: versions=%q, expected %q", test.name, actual, test.expected)
+		}
+	}
+}
+
+// The first release of format 4 certified the retirements of a merge, and could then fail.
+func TestMergeCompletesAFailedMergeOfAnEarlierRelease(t *testing.T) {
+	for lostSteps, expected := range map[string]string{"!a a=0": "!a=0 a=0", "b=0 !a": "!a=0 b=0"} {
+		base := newBranch(t, "a=0")
+		lost, archive := base.fork(0).applySteps(lostSteps), base.fork(100)
+		require.NoError(t, archive.tryApply(changesettest.Retire(archive.Tree, "a", lost.reason)))
+		require.Equal(t, "undecidedCount without a choice", len(archive.merge(lost, base.Header.Epoch, Choices{}).Undecided), 1)
+		archive.merge(lost, base.Header.Epoch, overwriteAll)
+		require.Equal(t, "versions", archive.describe(selectAll), expected)
+	}
+}
+
+func TestMergeRetiresWhatAnEarlierReleaseHasMerged(t *testing.T) {
+	base := newBranch(t, "a=0")
+	lost, archive := base.fork(0).applySteps("b=1 !b"), base.fork(100)
+	additions := []changeset.Operation{changesettest.Add("b", []byte("1"))}
+	require.NoError(t, archive.tryPublication(changeset.Publication{Operations: additions, MergedHashes: changeset.ListMergeMarks(additions)}))
+	archive.merge(lost, base.Header.Epoch+1, overwriteAll)
+	require.Equal(t, "versions", archive.describe(selectAll), "a=0 !b=1")
+}
+
+func TestLostReplacementOfFormat1RetiresNothing(t *testing.T) {
+	first := manifest.Entry{Path: "file", Object: content.DescribeBytes([]byte("1")), AddedEpoch: 1}
+	replaced := first
+	replaced.RetiredEpoch, replaced.Reason = 2, "replaced"
+	lost := History{Tree: buildTree(t, replaced, manifest.Entry{Path: "file", Object: content.DescribeBytes([]byte("2")), AddedEpoch: 2}), SharedEpoch: 1, AfterEpoch: 1}
+	plan, err := PlanFiles(History{Tree: buildTree(t, first)}, []History{lost}, overwriteAll)
+	if err != nil || len(plan.Operations) != 1 || plan.Operations[0].Kind != changeset.Replace || len(plan.LaterRetirements) > 0 {
+		t.Errorf("PlanFiles = %+v, %v; expected one replacement", plan, err)
+	}
+}
+
+func TestOmittedReplacementStillRetires(t *testing.T) {
+	base := newBranch(t, "a=0")
+	lost, archive := base.fork(0).applySteps("!a a=1 b=2"), base.fork(100)
+	plan := archive.planMerge(overwriteAll, lost.toHistory(base.Header.Epoch))
+	archive.applyPlan(plan.OmitObjects(func(object content.Object) bool { return object == content.DescribeBytes([]byte("1")) }), math.MaxInt)
+	require.Equal(t, "versions", archive.describe(selectAll), "!a=0 b=2")
+}
+
+func TestSkippedFilesReturnFromAServerThatStoresThem(t *testing.T) {
+	for kept, expected := range map[string]string{
+		"":              "-a=0 a=1 b=3 c=4 recovered/epoch-3/b=2",
+		"a=5 d=3 !d -c": "-a=0 a=5 -c=4 !d=3 recovered/epoch-2/a=1 recovered/epoch-3/b=2",
+	} {
+		base := newBranch(t, "a=0")
+		lost, archive := base.fork(0).applySteps("a=1 b=2 b=3 c=4"), base.fork(100)
+		plan := archive.planMerge(overwriteAll, lost.toHistory(base.Header.Epoch))
+		archive.applyPlan(plan.OmitObjects(func(object content.Object) bool { return object != content.DescribeBytes([]byte("4")) }), math.MaxInt)
+		archive.applySteps(kept)
+		for range 2 {
+			history := lost.toHistory(lost.Header.Epoch)
+			skipped, err := ListSkipped(history, archive.toHistory(0), func(content.Object) (bool, error) { return true, nil })
+			require.NoError(t, err)
+			history.Skipped = skipped
+			archive.applyPlan(archive.planMerge(overwriteAll, history), math.MaxInt)
+			require.Equal(t, "versions", archive.describe(selectAll), expected)
+		}
+	}
+}
+
+func TestHeadersFollowTheLastOperation(t *testing.T) {
+	base := newBranch(t, "a=0")
+	plan := Plan{FilePlan: base.fork(100).planMerge(overwriteAll, base.fork(0).applySteps("!a a=1").toHistory(base.Header.Epoch))}
+	for number := range changeset.MaxMergedHashCount + 1 {
+		plan.HeaderHashes = append(plan.HeaderHashes, hashCommit(number+1))
+	}
+	var counts [][2]int
+	for step, getRest, exists := plan.SplitFirstStep(); exists; step, getRest, exists = getRest(200).SplitFirstStep() {
+		counts = append(counts, [2]int{len(step.Operations), len(step.Hashes)})
+	}
+	if expected := [][2]int{{1, 2}, {1, changeset.MaxMergedHashCount}, {0, 1}}; !slices.Equal(counts, expected) {
+		t.Errorf("operation and hash counts=%v, expected %v", counts, expected)
+	}
 }

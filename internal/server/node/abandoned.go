@@ -4,23 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/merge"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
-// abandonedPinsName is the subdirectory of an abandoned ledger with the pins of its time. An object that the
-// archive does not know is deleted only when its pin expires, so the lost saves stay while their pins are here.
+// abandonedPinsName is the subdirectory of an abandoned ledger with the pins of its time. They return when it is released.
 const abandonedPinsName = "pins"
+
+// maxLoggedChangeCount bounds one record. The changes of members come first.
+const maxLoggedChangeCount = 200
 
 // abandonedLedgers keeps each abandoned ledger, and so the saves of its history, until the archive has merged it.
 // It is safe for concurrent use.
@@ -46,87 +46,112 @@ func (a *abandonedLedgers) exist() bool {
 	return err != nil || len(paths) > 0
 }
 
-// compareLedger also returns the last header of the ledger at path, if that opens.
-func (a *abandonedLedgers) compareLedger(path string, archive *ledger.State, choices merge.Choices) (merge.Plan, *certificate.Header, error) {
+// planMerge returns one plan for all readable ledgers. It fails if none of those needs a merge, and another is unreadable.
+func (a *abandonedLedgers) planMerge(ctx context.Context, archive mergeTarget, choices merge.Choices) (merge.Plan, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	abandoned, err := ledger.OpenReadOnly(path, a.genesis, a.options)
+	paths, err := a.listPaths()
 	if err != nil {
-		return merge.Plan{}, nil, err
+		return merge.Plan{}, err
 	}
-	defer func() { _ = abandoned.Close() }() // It is read-only.
-	plan, err := compareLedgers(abandoned, archive, choices)
-	plan.Directory = path
-	return plan, new(abandoned.Current().Header), err
-}
-
-// planMerge returns the plan of the oldest ledger that is readable and not merged. It fails only if none is, and one is unreadable.
-func (a *abandonedLedgers) planMerge(archive *ledger.State, choices merge.Choices) (merge.Plan, error) {
-	if err := choices.Validate(archive.Tree); err != nil {
-		return merge.Plan{}, refusalError{err}
-	}
-	paths, failure := a.listPaths()
+	var readable []*ledger.Ledger
+	var unreadable []string
 	for _, path := range paths {
-		plan, _, err := a.compareLedger(path, archive, choices)
-		if err == nil && len(plan.HeaderHashes) > 0 {
-			return plan, nil
+		lost, err := a.openLostLedger(ctx, path)
+		if err == nil {
+			defer func() { _ = lost.Close() }() // It is read-only.
+			if err = checkReadable(lost.Current()); err == nil {
+				readable, err = append(readable, lost.Ledger), lost.checkComplete(archive.Current())
+			}
 		}
-		if _, statErr := os.Stat(path); err != nil && !errors.Is(statErr, fs.ErrNotExist) { // It may have just been released.
-			failure = errors.Join(failure, fmt.Errorf("cannot read %s; merge on another server that has that history: %w", path, err))
+		if err != nil {
+			unreadable = append(unreadable, fmt.Sprintf("cannot read all of %s; merge on another server that has that history: %v", path, err))
 		}
 	}
-	return merge.Plan{Epoch: archive.Header.Epoch}, failure
+	plan, err := compareLedgers(readable, archive, choices)
+	if len(plan.OtherChanges) > 0 { // The command may be killed after its commit, when no ledger is left to list them.
+		a.logger.Warn("a lost history has changes that no merge repeats", "change_count", len(plan.OtherChanges), "changes", plan.OtherChanges[:min(len(plan.OtherChanges), maxLoggedChangeCount)])
+	}
+	if plan.Unreadable = unreadable; err == nil && len(plan.LastEpochs) == 0 && len(unreadable) > 0 {
+		err = errors.New(strings.Join(unreadable, "; "))
+	}
+	return plan, err
 }
 
-// releaseWhenMerged deletes each ledger once archive lacks nothing of it or has merged it, and passes its pins to restorePins.
+// inspectLedger returns the closed ledger at path, whose last epoch is 0 if that is unknown, and whether it may go.
+func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archive mergeTarget) (lost lostLedger, isRedundant bool, _ error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	lost, err := a.openLostLedger(ctx, path)
+	if err != nil {
+		return lost, false, err
+	}
+	defer func() { _ = lost.Close() }() // It is read-only.
+	if err := lost.checkComplete(archive.Current()); err != nil {
+		return lost, false, err
+	}
+	isRedundant, err = isLedgerRedundant(lost.Ledger, archive)
+	if err != nil && checkReadable(lost.Current()) != nil { // It can then supply no skipped file either.
+		isMerged, _ := lost.isMerged(archive.Current()) // It is false after an error.
+		return lost, isMerged, err
+	}
+	return lost, isRedundant && err == nil, err
+}
+
+// releaseWhenMerged deletes each ledger once archive lacks no change of it or has merged it, and passes its pins to restorePins.
 // It returns when none is left to wait for, or ctx ends.
-func (a *abandonedLedgers) releaseWhenMerged(ctx context.Context, archive *ledger.Ledger, restorePins func(directory string) error) {
+func (a *abandonedLedgers) releaseWhenMerged(ctx context.Context, archive mergeTarget, restorePins func(directory string) error) {
 	paths, err := a.listPaths()
 	if err != nil {
 		a.logger.Error("cannot list the abandoned ledgers", "error", err)
 	}
-	lastHeaders := map[string]*certificate.Header{}
+	var releasers sync.WaitGroup
 	for _, path := range paths {
-		plan, last, err := a.compareLedger(path, archive.Current(), merge.Choices{})
+		releasers.Go(func() {
+			if a.waitUntilRedundant(ctx, path, archive) {
+				a.releaseLedger(path, restorePins)
+			}
+		})
+	}
+	releasers.Wait()
+}
+
+// waitUntilRedundant inspects the ledger at path again after each merge that may concern it. It is false if ctx ends, or no merge can release that ledger.
+func (a *abandonedLedgers) waitUntilRedundant(ctx context.Context, path string, archive mergeTarget) bool {
+	for {
+		inspected := archive.Current()
+		commitCount, _ := merge.CountCommits(inspected.Table) // The ledger reports its own failure.
+		lost, isRedundant, err := a.inspectLedger(ctx, path, archive)
 		switch {
-		case err == nil && plan.IsRedundant():
-			a.releaseLedger(path, restorePins)
-			continue
+		case isRedundant || ctx.Err() != nil:
+			return ctx.Err() == nil
 		case err == nil:
-			a.logger.Error("this server has confirmed changes that the archive lacks; run `mirrormesh recover merge` here", "directory", path,
-				"last_epoch", last.Epoch, "file_change_count", len(plan.Undecided)+len(plan.Additions), "other_change_count", len(plan.OtherChanges))
+			a.logger.Error("this server has confirmed changes that the archive lacks; run `mirrormesh recover merge` here", "directory", path, "last_epoch", lost.last.Epoch)
 		default:
 			a.logger.Error("cannot read an abandoned ledger; its files are kept until another server merges that history", "directory", path, "error", err)
 		}
-		if last != nil {
-			lastHeaders[path] = last
-		}
-	}
-	for state := archive.Current(); len(lastHeaders) > 0; state = archive.Current() {
-		for path, last := range lastHeaders {
-			if isMerged, _ := isHeaderKnown(state, last.Epoch, last.Hash()); isMerged { // The ledger reports its own failure.
-				a.releaseLedger(path, restorePins)
-				delete(lastHeaders, path)
+		wasMerged, _ := lost.isMerged(inspected)
+		for isChanged := false; !isChanged; {
+			if lost.last.Epoch == 0 || archive.WaitForEpoch(ctx, inspected.Header.Epoch+1) != nil {
+				return false
 			}
-		}
-		if archive.WaitForEpoch(ctx, state.Header.Epoch+1) != nil {
-			return
+			inspected = archive.Current()
+			isMerged, _ := lost.isMerged(inspected)
+			count, _ := merge.CountCommits(inspected.Table)
+			isChanged = isMerged && (!wasMerged || count != commitCount)
 		}
 	}
 }
 
+// releaseLedger is the only deletion of an abandoned ledger. While another remains, the pins that return expire no object.
 func (a *abandonedLedgers) releaseLedger(path string, restorePins func(directory string) error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	pinsPath := filepath.Join(path, abandonedPinsName)
-	paths, err := a.listPaths()
-	if others := slices.DeleteFunc(paths, func(other string) bool { return other == path }); len(others) > 0 {
-		err = objectstore.MovePins(path, filepath.Join(others[0], abandonedPinsName)) // That history may need the same objects.
-	} else if err == nil {
-		err = restorePins(pinsPath)
-	}
-	if err == nil {
-		err = os.RemoveAll(pinsPath)
+	err := restorePins(filepath.Join(path, abandonedPinsName))
+	for _, name := range []string{abandonedPinsName, backupName, rebuiltLedgerName, rebuiltLedgerName + unfinishedSuffix, generationFileName} {
+		if err == nil {
+			err = os.RemoveAll(filepath.Join(path, name))
+		}
 	}
 	if err == nil {
 		err = a.directory.DeleteSetAside(path)

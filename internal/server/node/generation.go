@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/merge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -18,7 +17,7 @@ const (
 	ControlRecoverDraftRoute  = "/control/recover/draft"
 	ControlRecoverSignRoute   = "/control/recover/sign"
 	ControlRecoverAcceptRoute = "/control/recover/accept"
-	ControlRecoverMergeRoute  = "/control/recover/merge"
+	ControlRecoverMergeRoute  = "/control/recover/merge-plan" // A command of an earlier release would misread the plan.
 )
 
 // controlHandler returns the JSON value of an authorized request to the running services.
@@ -28,7 +27,7 @@ type controlHandler func(*http.Request, *Services) (any, error)
 type refusalError struct{ error }
 
 // listRecoverRoutes returns the handlers of the server with key, by pattern.
-func listRecoverRoutes(key signing.PrivateKey, planMerge func(*ledger.State, merge.Choices) (merge.Plan, error)) map[string]controlHandler {
+func listRecoverRoutes(key signing.PrivateKey, planMerge func(context.Context, mergeTarget, merge.Choices) (merge.Plan, error)) map[string]controlHandler {
 	accept := func(recoverer catchup.Recoverer, _ context.Context, request catchup.AcceptRequest) (string, error) {
 		return recoverer.Accept(request)
 	}
@@ -41,7 +40,10 @@ func listRecoverRoutes(key signing.PrivateKey, planMerge func(*ledger.State, mer
 			if err != nil {
 				return nil, err
 			}
-			return planMerge(s.Ledger.Current(), choices)
+			if err := s.Catchup.CheckHalted(); err != nil {
+				return nil, refusalError{err}
+			}
+			return planMerge(request.Context(), s.getMergeTarget(), choices)
 		},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -129,6 +130,7 @@ func (n *node) openLedger(ctx context.Context) (*ledger.Ledger, error) {
 	} else if path != "" {
 		n.recovery.copiedEpoch = 0
 	}
+	n.abandonDamagedLedgers(store.Current())
 	_ = n.anchor.Create(store.Current().Header, store.Current().Members) // The store reports a failure.
 	return store, nil
 }
@@ -197,6 +199,7 @@ func (n *node) recoverLedger(ctx context.Context, state *ledger.State, cause err
 		return errors.Join(cause, err)
 	}
 	recovery.hasSetAside = true
+	n.recordGeneration(path)
 	return fmt.Errorf("fetching the ledger again from peers, and keeping the old one in %s: %w", path, cause)
 }
 
@@ -222,7 +225,7 @@ func (n *node) finishRecovery(ctx context.Context, s *Services) error {
 	}
 	var releaser sync.WaitGroup
 	defer releaser.Wait()
-	releaser.Go(func() { n.abandoned.releaseWhenMerged(ctx, s.Ledger, s.Holdings.RestorePins) })
+	releaser.Go(func() { n.abandoned.releaseWhenMerged(ctx, s.getMergeTarget(), s.Holdings.RestorePins) })
 	// A further certificate shows that a quorum has the ledger's epoch, and no later one.
 	for s.Ledger.WaitForEpoch(ctx, s.Ledger.Current().Header.Epoch+1) == nil && !n.deleteDamagedLedgers(ctx, s) {
 		_ = wakeup.Sleep(ctx, firstLedgerRetryDelay)
@@ -247,7 +250,10 @@ func (n *node) deleteDamagedLedgers(ctx context.Context, s *Services) bool {
 		return false
 	}
 	for _, path := range paths {
-		if err := directory.DeleteSetAside(path); err != nil {
+		if n.mayHaveLostHistory(path, s.Ledger.Current()) { // The next start abandons it.
+			continue
+		}
+		if err := errors.Join(os.RemoveAll(filepath.Join(path, generationFileName)), directory.DeleteSetAside(path)); err != nil {
 			n.logger.Warn("cannot delete a damaged ledger that has been replaced", "path", path, "error", err)
 		}
 	}

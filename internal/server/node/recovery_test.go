@@ -122,9 +122,9 @@ func TestAbandonedBranchKeepsItsFilesAndListsItsChanges(t *testing.T) {
 	m.require(errors.Join(ledger.Discard(directory), os.Rename(original.joinPath("data", ledgerDirectory), directory)))
 	running := m.start(Options{})
 	m.waitUntil("the changes are reported", func() bool { return strings.Contains(m.readLog(), "recover merge") })
-	plan, err := running.abandoned.planMerge(running.services.Load().Ledger.Current(), merge.Choices{})
+	plan, err := running.abandoned.planMerge(t.Context(), newMergeTarget(running.services.Load().Ledger), merge.Choices{})
 	m.require(err)
-	if actual, expected := changeset.ListPaths(slices.Concat(plan.Undecided, plan.Additions)), []string{"copies/3", "fork/new"}; !slices.Equal(actual, expected) {
+	if actual, expected := changeset.ListPaths(plan.Operations), []string{"copies/3", "fork/new"}; !slices.Equal(actual, expected) {
 		t.Errorf("paths=%q, expected the retirement and the save of %q", actual, expected)
 	}
 	if !m.hasObject([]byte("new")) {

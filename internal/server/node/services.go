@@ -188,8 +188,8 @@ func (n *node) buildStorage(s *Services) (err error) {
 			}
 			return s.catalog.FindNewerPurges(ctx, state)
 		},
-		HasAbandonedLedger: n.abandoned.exist,
-		Ready:              s.Catchup.Ready(), FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
+		HasAbandonedLedger: n.abandoned.exist, IsHalted: func() bool { return s.Catchup.CheckHalted() != nil },
+		Ready: s.Catchup.Ready(), FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {
 		return err
@@ -279,6 +279,10 @@ func (n *node) buildGateway(s *Services) (err error) {
 		Tokens: &objects.Tokens{
 			ArchiveID: s.ArchiveID, AuditInterval: s.policy.AuditInterval, FindOperator: s.catalog.FindOperator, IsAuditor: s.Auditor.IsAuditor,
 			IsPublisher: func(key signing.PublicKey) bool { return s.Ledger.Current().Members.IsPublisher(key) },
+			MayReadRetired: func(key signing.PublicKey, id content.ID) bool {
+				publisher, _, _ := s.Ledger.Current().Members.FindPublisher(key)
+				return publisher.CheckPath("") == nil && s.Holdings.MayServeToMerge(id)
+			},
 		},
 		Bandwidth: s.bandwidth, Usage: s.meter.Record, FindTag: catalog.NewLedgerTagFinder(s.catalog),
 		FormatSuspects: func() string { return download.FormatSuspects(s.downloader) },

@@ -1,6 +1,7 @@
 package holdings
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,8 @@ type collector struct {
 	// purgedRevision is the admin revision whose purges have all been carried out, or 0.
 	purgedRevision atomic.Uint64
 	purgedAdopted  purgedAdoptedFiles
+	// hadAbandonedLedger is that state in the last pass of collectPurges.
+	hadAbandonedLedger atomic.Bool
 }
 
 // getOrphanRetention returns how long uncertified bytes are kept: the lifetime of a receipt in an idle archive.
@@ -23,7 +26,13 @@ func (e *environment) getOrphanRetention() time.Duration {
 }
 
 // deleteOrphans releases the expired pins, and deletes the objects that only they named.
+// A pin whose orphans must stay is kept too, since nothing else would ever delete them.
 func (c *collector) deleteOrphans() error {
+	retention := c.getOrphanRetention()
+	if !c.mayDelete(deletionRequest{}) {
+		retention = math.MaxInt64
+	}
+	c.store.SetOrphanRetention(retention)
 	return c.losses.afterRemoval(c.store.ExpirePins(c.getLedgerEpoch(), c.isDisposable))
 }
 
@@ -45,7 +54,7 @@ func (c *collector) isExpired(id content.ID) (bool, error) {
 	return c.isPastRetention(record)
 }
 
-// isPastRetention needs both the certified time and the local clock to have passed the period, so neither alone causes a deletion.
+// isPastRetention reports whether the archive has no further use for a known object.
 // Nobody decided to retire a version that a format 1 replacement ended, so its period starts when its path is retired.
 func (c *collector) isPastRetention(record ledger.ObjectRecord) (bool, error) {
 	if !c.isCaughtUp() {
@@ -55,20 +64,17 @@ func (c *collector) isPastRetention(record ledger.ObjectRecord) (bool, error) {
 	if state.FindPurgeEpoch(record) != 0 {
 		return true, nil
 	}
-	hasElapsed := func(start time.Time) bool {
-		return min(state.Header.Time().Sub(start), time.Since(start)) > state.Members.ResolvePolicy(c.config.Policy).RetentionPeriod
-	}
-	if record.IsLive() || !hasElapsed(time.Unix(record.RetiredUnix, 0)) {
+	if record.IsLive() || !c.hasRetentionElapsed(state, time.Unix(record.RetiredUnix, 0)) {
 		return false, nil
 	}
 	if isRestorable, err := c.config.Ledger.IsRestorable(record); err != nil || isRestorable {
 		return false, err
 	}
 	start, err := c.config.Ledger.FindRetentionStart(record)
-	return err == nil && hasElapsed(start) && (c.config.HasAbandonedLedger == nil || !c.config.HasAbandonedLedger()), err
+	return err == nil && c.hasRetentionElapsed(state, start), err
 }
 
-// remove deletes the unpinned objects among ids for which mayRemove is true.
-func (c *collector) remove(ids []content.ID, mayRemove func(content.ID) (bool, error)) error {
-	return c.losses.afterRemoval(c.store.Remove(ids, c.getLedgerEpoch(), mayRemove))
+// remove deletes the unpinned objects among ids for which isUnused is true.
+func (c *collector) remove(ids []content.ID, isUnused func(content.ID) (bool, error)) error {
+	return c.losses.afterRemoval(c.store.Remove(ids, c.getLedgerEpoch(), c.guardDeletion(isUnused, false)))
 }

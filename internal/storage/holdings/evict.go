@@ -149,7 +149,7 @@ func (e *evictor) removeSurplus(ids []content.ID, mayRemove func(content.ID) boo
 	if err := e.stateFile.saveState(); err != nil {
 		return nil, err
 	}
-	removed, err = e.store.Remove(ids, e.getLedgerEpoch(), func(id content.ID) (bool, error) { return mayRemove(id), nil })
+	removed, err = e.store.Remove(ids, e.getLedgerEpoch(), e.guardDeletion(func(id content.ID) (bool, error) { return mayRemove(id), nil }, false))
 	e.metrics.evictedObjects.Add(float64(len(removed)))
 	return removed, e.losses.afterRemoval(removed, err)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -195,28 +194,4 @@ func TestLostRepublicationDelaysAPurge(t *testing.T) {
 	object := h.newObjects(1, 100)[0]
 	h.purgeAfterLostHistory(object, 3*h.config.Policy.ValidEpochCount, func() { h.uploadAllowingPurged(object) })
 	require.Equal(t, "isStored", h.isStored(object), false)
-}
-
-// The server signed a receipt, and stopped before it had the epoch of that save. A recovery then lost the epoch.
-func TestRecoveryKeepsTheUploadsThatALostEpochMayHaveSaved(t *testing.T) {
-	h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = time.Hour }).start()
-	objects := h.newObjects(2, 100)
-	h.ledger.Advance()
-	h.upload(objects[0])
-	h.stop()
-	h.startGeneration()
-	h.start().upload(objects[1])
-	for range 3 {
-		h.ledger.Advance()
-	}
-	require.WaitUntil(t, waitTimeout, "the orphan of the new generation is deleted", func() bool { return !h.isStored(objects[1]) })
-	require.Equal(t, "isStored", h.isStored(objects[0]), true)
-
-	h.stop()
-	expiredAt := time.Now().Add(-2 * time.Hour)
-	for _, path := range append(h.listPins(), h.formatPath("objects", objects[0])) {
-		require.ErrorIs(t, os.Chtimes(path, expiredAt, expiredAt), nil)
-	}
-	h.start()
-	require.WaitUntil(t, waitTimeout, "the retention period has ended", func() bool { return !h.isStored(objects[0]) })
 }

@@ -1,8 +1,6 @@
 package holdings
 
 import (
-	"time"
-
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -33,15 +31,6 @@ func (p pinKeeper) pinOffer(offer protocol.UploadOffer) *objectstore.Pin {
 // estimatePublisherEpoch returns the epoch at which a publisher asks for a receipt with lastValidEpoch.
 func (p pinKeeper) estimatePublisherEpoch(lastValidEpoch uint64) uint64 {
 	return lastValidEpoch - min(lastValidEpoch, p.config.Policy.ValidEpochCount)
-}
-
-// getRetention returns how long the uncertified objects of an expired pin are kept after their upload. If a recovery has skipped
-// lastValidEpoch, a lost epoch may have saved them, and a merge may need this server's copies although it never had that epoch.
-func (p pinKeeper) getRetention(lastValidEpoch uint64) time.Duration {
-	if state := p.config.Ledger.Current(); state.Members.BaseEpochs.IsSkipped(lastValidEpoch, state.Header.Epoch) {
-		return max(p.getOrphanRetention(), state.Members.ResolvePolicy(p.config.Policy).RetentionPeriod)
-	}
-	return p.getOrphanRetention()
 }
 
 // endDecidedPins ends each pin whose receipt no later epoch can use, once the auditors have judged that receipt.

@@ -29,18 +29,22 @@ func (c *collector) deletePurged(ctx context.Context) error {
 	return errors.Join(err, ctx.Err(), deleteErr, c.deletePurgedBatch(ids))
 }
 
-// findVoidedEpoch returns the last valid epoch up to which a pin does not protect id, or 0 if no purge is in effect for it.
-// Format 2 voters do not count a receipt that may predate the purge. In format 1 a pinned object is deleted when its pin expires.
-func (c *collector) findVoidedEpoch(state *ledger.State, id content.ID) (uint64, error) {
+// findPurgeEpoch returns the epoch of the purge that is in effect for id, or 0.
+func (c *collector) findPurgeEpoch(state *ledger.State, id content.ID) (uint64, error) {
 	record, _, err := c.config.Ledger.LookupID(id)
-	purgeEpoch := state.FindPurgeEpoch(record)
-	switch {
-	case err != nil || purgeEpoch == 0:
+	if err != nil {
 		return 0, err
-	case state.Members.HasFormat(2):
-		return max(state.Header.Epoch, c.config.Policy.MaxReceiptEpoch(purgeEpoch-1)), nil
 	}
-	return state.Header.Epoch, nil
+	return state.FindPurgeEpoch(record), nil
+}
+
+// isPinVoid reports whether the purge of purgeEpoch ignores a pin with lastValidEpoch. Format 2 voters do not count a receipt that may
+// predate the purge. In format 1 a pinned object is deleted when its pin expires. A later upload whose epochs a recovery has skipped may be a lost save.
+func (c *collector) isPinVoid(state *ledger.State, purgeEpoch, lastValidEpoch uint64) bool {
+	if state.Members.HasFormat(2) && lastValidEpoch <= c.config.Policy.MaxReceiptEpoch(purgeEpoch-1) {
+		return true
+	}
+	return lastValidEpoch <= state.Header.Epoch && !state.Members.BaseEpochs.IsSkipped(lastValidEpoch, state.Header.Epoch)
 }
 
 // deletePurgedBatch deletes those of ids for which a purge is in effect, and that no later upload has pinned.
@@ -50,18 +54,18 @@ func (c *collector) deletePurgedBatch(ids []content.ID) error {
 	if state.Members.AdminRevision == 0 { // Every purge advances the revision.
 		return nil
 	}
-	idsByVoidedEpoch := map[uint64][]content.ID{}
+	idsByPurgeEpoch := map[uint64][]content.ID{}
 	for _, id := range ids {
-		if voidedEpoch, err := c.findVoidedEpoch(state, id); err != nil {
+		if purgeEpoch, err := c.findPurgeEpoch(state, id); err != nil {
 			return err
-		} else if voidedEpoch != 0 {
-			idsByVoidedEpoch[voidedEpoch] = append(idsByVoidedEpoch[voidedEpoch], id)
+		} else if purgeEpoch != 0 {
+			idsByPurgeEpoch[purgeEpoch] = append(idsByPurgeEpoch[purgeEpoch], id)
 		}
 	}
 	var errs []error
-	for voidedEpoch, purged := range idsByVoidedEpoch {
-		isVoid := func(pin objectstore.PinEpochs) bool { return pin.LastValidEpoch <= voidedEpoch }
-		errs = append(errs, c.losses.afterRemoval(c.store.RemoveVoided(purged, isVoid, c.isExpired)))
+	for purgeEpoch, purged := range idsByPurgeEpoch {
+		isVoid := func(pin objectstore.PinEpochs) bool { return c.isPinVoid(state, purgeEpoch, pin.LastValidEpoch) }
+		errs = append(errs, c.losses.afterRemoval(c.store.RemoveVoided(purged, isVoid, c.guardDeletion(c.isExpired, true))))
 	}
 	return errors.Join(errs...)
 }
@@ -73,17 +77,20 @@ func (c *collector) cancelPurgedWrites() error {
 		return nil
 	}
 	return c.store.CancelWrites(func(id content.ID, lastValidEpoch uint64) (bool, error) {
-		voidedEpoch, err := c.findVoidedEpoch(state, id)
-		return voidedEpoch != 0 && lastValidEpoch <= voidedEpoch, err
+		purgeEpoch, err := c.findPurgeEpoch(state, id)
+		return purgeEpoch != 0 && c.isPinVoid(state, purgeEpoch, lastValidEpoch), err
 	})
 }
 
-// collectPurges runs one pass of the collector. It scans every purge only after an admin change or a failure.
+// collectPurges runs one pass of the collector. It scans every purge only after an admin change, a failure or a merge.
 func (c *collector) collectPurges(ctx context.Context) {
 	if !c.isCaughtUp() {
 		return
 	}
 	c.logFailure("cancel writes of purged objects", c.cancelPurgedWrites())
+	if hasLedger := c.hasAbandonedLedger(); c.hadAbandonedLedger.Swap(hasLedger) && !hasLedger {
+		c.purgedRevision.Store(0)
+	}
 	revision := c.config.Ledger.Current().Members.AdminRevision
 	if c.purgedRevision.Swap(revision) < revision && c.logFailure("delete purged objects", errors.Join(c.deletePurged(ctx), c.purgedAdopted.update(ctx))) {
 		c.purgedRevision.Store(0)
@@ -132,13 +139,15 @@ func (c *collector) deleteUncommittedPurges(ctx context.Context) error {
 	for id, purgeEpoch := range purgeEpochs {
 		idsByPurgeEpoch[purgeEpoch] = append(idsByPurgeEpoch[purgeEpoch], id)
 	}
-	// A ledger that has advanced may have an epoch that published the object again.
-	isLedgerUnchanged := func(content.ID) (bool, error) { return c.config.Ledger.Current() == state, nil }
 	for purgeEpoch, ids := range idsByPurgeEpoch {
+		// A ledger that has advanced may have an epoch that published the object again.
+		mayRemove := func(content.ID) (bool, error) {
+			return c.config.Ledger.Current() == state && c.mayDelete(deletionRequest{purgeEpoch: purgeEpoch}), nil
+		}
 		isVoid := func(pin objectstore.PinEpochs) bool {
 			return pin.LastValidEpoch < c.config.Policy.MaxReceiptEpoch(purgeEpoch)
 		}
-		err = errors.Join(err, c.losses.afterRemoval(c.store.RemoveVoided(ids, isVoid, isLedgerUnchanged)))
+		err = errors.Join(err, c.losses.afterRemoval(c.store.RemoveVoided(ids, isVoid, mayRemove)))
 	}
 	return err
 }

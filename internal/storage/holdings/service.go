@@ -18,6 +18,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -35,6 +36,7 @@ const (
 type Ledger interface {
 	Current() *ledger.State
 	Changed() <-chan struct{}
+	Certificate(epoch uint64) (certificate.Certificate, error)
 	LookupID(id content.ID) (ledger.ObjectRecord, bool, error)
 	ScanShard(shard uint32, visit func(ledger.ObjectRecord) bool) error
 	ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, visit func(ledger.ObjectRecord) bool) error
@@ -57,9 +59,10 @@ type Config struct {
 	Ready <-chan struct{}
 	// FindUncommittedPurges, if set, returns the purges that are in effect in a certified epoch after that of state, with their epochs.
 	FindUncommittedPurges func(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error)
-	// HasAbandonedLedger, if set, reports whether a lost history awaits its merge. It may have published
-	// a retired object again, so none is deleted for its retention meanwhile.
+	// HasAbandonedLedger, if set, reports whether a lost history awaits its merge. See [environment.mayDelete].
 	HasAbandonedLedger func() bool
+	// IsHalted, if set, reports whether the archive may have left the ledger's history.
+	IsHalted func() bool
 	// QuotaBytes bounds the space of objects and temporary files in DataDirectory; 0 is its disk, less a reserve.
 	QuotaBytes int64
 	// Disks is the first layout of [Service.Disks].
@@ -236,7 +239,6 @@ func (s *Service) runOnTrigger(ctx context.Context, t trigger, pause time.Durati
 
 // runCollector deletes orphans and purged objects, and watches the free space.
 func (s *Service) runCollector(ctx context.Context) {
-	s.store.SetOrphanRetention(s.getRetention)
 	defer s.suspended.close()
 	ready := s.config.Ready
 	for passCount := 0; ; passCount++ {

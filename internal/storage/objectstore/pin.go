@@ -34,8 +34,8 @@ type pinTable struct {
 
 	mutex   sync.Mutex
 	entries map[string]*pinEntry // By file name.
-	// getOrphanRetention is nil if orphans are not retained.
-	getOrphanRetention func(lastValidEpoch uint64) time.Duration
+	// orphanRetention is 0 if orphans are not retained.
+	orphanRetention time.Duration
 }
 
 type pinEntry struct {
@@ -212,23 +212,23 @@ func (s *Store) listPins(epoch uint64) (expired, current []string) {
 	return expired, current
 }
 
-// SetOrphanRetention makes [Store.ExpirePins] keep the orphans of a pin for the result of getRetention after their upload,
+// SetOrphanRetention makes [Store.ExpirePins] keep the orphans of a pin for retention after their upload,
 // however many epochs pass, so that a slow or interrupted publisher need not send them again.
-func (s *Store) SetOrphanRetention(getRetention func(lastValidEpoch uint64) time.Duration) {
+func (s *Store) SetOrphanRetention(retention time.Duration) {
 	s.pins.mutex.Lock()
 	defer s.pins.mutex.Unlock()
-	s.pins.getOrphanRetention = getRetention
+	s.pins.orphanRetention = retention
 }
 
 func (t *pinTable) isRetained(entry *pinEntry) bool {
-	return entry.hasOrphans && t.getOrphanRetention != nil && time.Since(entry.closedAt) < t.getOrphanRetention(entry.lastValidEpoch)
+	return entry.hasOrphans && time.Since(entry.closedAt) < t.orphanRetention
 }
 
 // restoreUploadTime dates the pin of an earlier process by the newest of its file and those of its orphans.
 func (s *Store) restoreUploadTime(name string, orphans []content.ID) (isRestored bool) {
 	s.pins.mutex.Lock()
 	entry := s.pins.entries[name]
-	isUndated := entry != nil && entry.isUndated && s.pins.getOrphanRetention != nil
+	isUndated := entry != nil && entry.isUndated && s.pins.orphanRetention > 0
 	s.pins.mutex.Unlock()
 	if !isUndated || len(orphans) == 0 {
 		return false

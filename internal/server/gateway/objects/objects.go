@@ -92,7 +92,8 @@ func (h *Handler) resolveObjectQuery(query *download.ObjectQuery) (file lookup.F
 		file, epoch, err = h.Replica.ResolveLocally(lookup.Reference{Kind: lookup.ByBLAKE3, Hash: query.Object.ID})
 	}
 	switch {
-	case errors.Is(err, lookup.ErrNotFound), errors.Is(err, lookup.ErrRetired) && query.Token.Purpose == download.PurposeRepair && h.Replica.IsStaged(query.Object.ID):
+	case errors.Is(err, lookup.ErrNotFound),
+		errors.Is(err, lookup.ErrRetired) && query.Token.Purpose == download.PurposeRepair && (h.Replica.IsStaged(query.Object.ID) || h.Tokens.isMergeRead(query, h.ServerID)):
 		return lookup.File{Object: query.Object}, epoch, nil
 	case err == nil && file.Object.Size != query.Object.Size:
 		err = httpserver.NewStatusError(http.StatusBadRequest, "size=%d, but object %s has %d bytes", query.Object.Size, query.Object.ID, file.Object.Size)

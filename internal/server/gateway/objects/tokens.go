@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/pacing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -14,7 +15,7 @@ import (
 // auditTokensPerInterval bounds the audit reads of one operator or publisher in each audit interval.
 const auditTokensPerInterval = 16
 
-// Tokens verifies the tokens of audits, spot checks and repairs. Every field is required.
+// Tokens verifies the tokens of audits, spot checks and repairs. Every field is required, unless its comment says otherwise.
 type Tokens struct {
 	ArchiveID signing.Hash
 	// AuditInterval is the policy's time between audits.
@@ -22,6 +23,8 @@ type Tokens struct {
 	// FindOperator returns the index of an active server's operator.
 	FindOperator func(signing.PublicKey) (int, bool)
 	IsPublisher  func(signing.PublicKey) bool
+	// MayReadRetired, if set, reports whether a publisher may read a retired object in order to merge a lost history.
+	MayReadRetired func(signing.PublicKey, content.ID) bool
 	// IsAuditor reports whether a server is assigned to audit this one.
 	IsAuditor func(signing.PublicKey) bool
 
@@ -64,6 +67,15 @@ func (t *Tokens) verify(query *download.ObjectQuery, server signing.PublicKey) c
 	default:
 		return credential{class: pacing.Reserved, isPublisher: true}
 	}
+}
+
+// isMergeRead reports whether query has the token of a publisher that may read its retired object.
+func (t *Tokens) isMergeRead(query *download.ObjectQuery, server signing.PublicKey) bool {
+	if t == nil || t.MayReadRetired == nil {
+		return false
+	}
+	signer, err := query.VerifyToken(t.ArchiveID, server)
+	return err == nil && t.IsPublisher(signer) && t.MayReadRetired(signer, query.Object.ID)
 }
 
 func (t *Tokens) allowAudit(signer any) bool {

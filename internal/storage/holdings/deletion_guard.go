@@ -1,0 +1,77 @@
+package holdings
+
+import (
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+)
+
+// deletionRequest describes an object for which its caller has found no further use.
+type deletionRequest struct {
+	// isLive means that the archive has the object, and other servers hold it.
+	isLive bool
+	// purgeEpoch is that of the purge that is in effect, or 0.
+	purgeEpoch uint64
+	// checksLaterPins means that the deletion spares an object that was uploaded after purgeEpoch, even if that pin has expired.
+	checksLaterPins bool
+}
+
+// mayDelete guards every deletion of an object, and of a pin that names an orphan: nothing goes that a history which
+// the ledger lacks may need. Such a history can have saved any content that is not live, also retired or purged content.
+// Only a purge of the ledger's own generation is later than every lost save.
+func (e *environment) mayDelete(request deletionRequest) bool {
+	state := e.config.Ledger.Current()
+	generation := membership.GetGeneration(state.Header.Epoch)
+	switch {
+	case request.purgeEpoch != 0 && membership.GetGeneration(request.purgeEpoch) >= generation:
+		return true
+	case e.config.IsHalted != nil && e.config.IsHalted(): // The other holders may lack what is live in the ledger.
+		return false
+	case request.isLive:
+		return true
+	case !e.isCaughtUp(), e.hasAbandonedLedger():
+		return false
+	}
+	return generation == 0 || request.checksLaterPins || e.hasRetentionElapsedSinceRecovery(state)
+}
+
+// guardDeletion returns the last check before an unlink: both isUnused and [environment.mayDelete] accept the object.
+func (e *environment) guardDeletion(isUnused func(content.ID) (bool, error), checksLaterPins bool) func(content.ID) (bool, error) {
+	return func(id content.ID) (bool, error) {
+		if isSelected, err := isUnused(id); err != nil || !isSelected {
+			return false, err
+		}
+		record, isKnown, err := e.config.Ledger.LookupID(id)
+		request := deletionRequest{isLive: isKnown && record.IsLive(), purgeEpoch: e.config.Ledger.Current().FindPurgeEpoch(record), checksLaterPins: checksLaterPins}
+		return err == nil && e.mayDelete(request), err
+	}
+}
+
+func (e *environment) hasAbandonedLedger() bool {
+	return e.config.HasAbandonedLedger != nil && e.config.HasAbandonedLedger()
+}
+
+// hasRetentionElapsedSinceRecovery ends the protection on a server that may have the bytes of a lost save without its epoch:
+// it signed a receipt and missed the certificate, or only its data directory was restored.
+func (e *environment) hasRetentionElapsedSinceRecovery(state *ledger.State) bool {
+	first, err := e.config.Ledger.Certificate(membership.GetGeneration(state.Header.Epoch) * membership.EpochsPerGeneration)
+	return err == nil && e.hasRetentionElapsed(state, first.Header.Time())
+}
+
+// hasRetentionElapsed needs both the certified time and the local clock to have passed the period, so neither alone causes a deletion.
+func (e *environment) hasRetentionElapsed(state *ledger.State, start time.Time) bool {
+	return min(state.Header.Time().Sub(start), time.Since(start)) > state.Members.ResolvePolicy(e.config.Policy).RetentionPeriod
+}
+
+// MayServeToMerge reports whether a merge may read the stored bytes of id, which the ledger has as retired:
+// a lost history may have saved them after that retirement, and no later purge has ended them.
+func (e *environment) MayServeToMerge(id content.ID) bool {
+	record, _, err := e.config.Ledger.LookupID(id)
+	state := e.config.Ledger.Current()
+	isOfThisGeneration := func(epoch uint64) bool {
+		return epoch != 0 && membership.GetGeneration(epoch) == membership.GetGeneration(state.Header.Epoch)
+	}
+	return err == nil && !isOfThisGeneration(state.FindPurgeEpoch(record)) && (!isOfThisGeneration(record.RetiredEpoch) || e.hasAbandonedLedger())
+}
