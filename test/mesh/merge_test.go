@@ -111,6 +111,7 @@ func TestMergeChangesNothingBeforeItHasEveryFile(t *testing.T) {
 	saved := map[string][]byte{"final": []byte("moved"), "republished": []byte("republished"), "corrected": []byte("right")}
 	lostEpoch, _ := mesh.publishVersion(saved, "--keep-extra", "--allow-retired", "--restore")
 	mesh.run(retire("store/draft")...)
+	mesh.run("tag", "store", "lost", "--key", key)
 	mesh.requireOneRootPerEpoch()
 	local, holder := servers[2], servers[3]
 	formatPath := func(server testnet.Server) string {
@@ -134,6 +135,8 @@ func TestMergeChangesNothingBeforeItHasEveryFile(t *testing.T) {
 	listing := string(mesh.run("ls", "-r"))
 	merge := []string{"recover", "merge", "--config", local.ConfigFile, "--key", key, "--overwrite", "/"}
 	mesh.requireExitCode(5, "did not answer", append(merge, "--skip-missing")...)
+	output, _ := mesh.RunProduct(t.Context(), merge...) // It fails in the same way.
+	mesh.requireText(output, `had the tag "lost"`)
 	mesh.requireExitCode(4, "skipped", append(retire("store/corrected"), "--epoch", lostEpoch)...)
 	if actual := string(mesh.run("ls", "-r")); actual != listing {
 		t.Fatalf("listing=%q, expected the unchanged %q", actual, listing)
