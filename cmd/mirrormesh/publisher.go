@@ -58,7 +58,9 @@ func newAddPublisherCommand(global *globalOptions) *cobra.Command {
 		if command.Flags().Changed("prefix") {
 			change.PathPrefixes, err = parsePrefixes(prefixes)
 		}
-		if isPublisher && !state.members.HasEffect(change) {
+		// An update raises the revision even if it changes nothing, and so cancels an earlier one that is still on its way.
+		isUpdate := state.members.HasFormat(4) && (command.Flags().Changed("name") || command.Flags().Changed("prefix"))
+		if isPublisher && (isUpdate || !state.members.HasEffect(change)) {
 			change.Kind = membership.UpdatePublisher
 		}
 		return change, err

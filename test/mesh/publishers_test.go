@@ -52,6 +52,15 @@ func TestPublisherChangesOnlyItsPrefixesAndIsNamed(t *testing.T) {
 	mesh.requireText(mesh.runCurl("--fail", mesh.State().Servers[0].PublicURL+"/dashboard/changes"), "<bdi>Geology</bdi>", "<bdi>Optics</bdi>")
 }
 
+func TestRepeatedLimitOfAPublisherCancelsAnEarlierChange(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 1})
+	key := strings.TrimSpace(string(mesh.run("keygen", "--show", mesh.createPublisher("--prefix", "labs"))))
+	delayedFile := filepath.Join(t.TempDir(), "change.json")
+	mesh.run("publisher", "add", key, "--prefix", "/", "--key", mesh.State().AdminKey, "--yes", "--output", delayedFile)
+	mesh.run("publisher", "add", key, "--prefix", "labs", "--key", mesh.State().AdminKey, "--yes")
+	mesh.requireExitCode(1, "revision", "change", "submit", delayedFile, "--yes")
+}
+
 func TestTagNamesOneVersionOfADirectory(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
 	key := mesh.createPublisher("--name", "Optics", "--prefix", "store")
