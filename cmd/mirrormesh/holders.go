@@ -31,7 +31,7 @@ holders within a minute; until then it is only claimed.`,
 					printLine(output, "blake3:%s (%s)", report.BLAKE3, formatBytes(report.Size))
 					printLine(output, "Operators: %d with an audited copy, %d that claim one", report.OperatorCount, report.ClaimedOperatorCount)
 					if report.UnknownOperatorCount > 0 {
-						printLine(output, "Unknown: %d more may have an audited copy, but did not send that part of their inventory", report.UnknownOperatorCount)
+						printLine(output, "Unknown: %d more may have an audited copy, but their inventories do not show whether they have", report.UnknownOperatorCount)
 					}
 					if len(report.Holders) > 0 {
 						printLine(output, "")

@@ -32,7 +32,7 @@ func DescribeHolders(resolver *Resolver, object content.Object, addedEpoch uint6
 	holders, unknown := resolver.FindHolders(object.ID, addedEpoch)
 	return protocol.HoldersReport{
 		BLAKE3: object.ID, Size: object.Size, Holders: DescribeServers(snapshot, holders...),
-		OperatorCount: CountOperators(holders), ClaimedOperatorCount: CountOperators(snapshot.Claimants(object.ID)),
+		OperatorCount: CountOperators(holders), ClaimedOperatorCount: CountOperators(resolver.FindClaimants(object.ID, addedEpoch)),
 		UnknownOperatorCount: CountOperators(slices.Concat(holders, unknown)) - CountOperators(holders),
 	}
 }

@@ -57,7 +57,8 @@ type Coverage uint8
 // The values of [Coverage].
 const (
 	NotCovered Coverage = iota
-	// CoverageUnknown means that the server has not sent a page of its inventory, to this node or to its auditors.
+	// CoverageUnknown means that the server has not sent a page of its inventory, to this node or to its auditors,
+	// or that the answer depends on an epoch that the caller does not know.
 	CoverageUnknown
 	Covered
 )
@@ -66,6 +67,8 @@ const (
 // query or scan, and is not safe for concurrent use. A server that is slow or fails affects only its own operator.
 type Resolver struct {
 	Snapshot *Snapshot
+	// HasEntryEpochs is set by a caller without a ledger. Its epochs are as in [attestation.Inventory.CoversEntry].
+	HasEntryEpochs bool
 
 	ctx       context.Context
 	waitLimit time.Duration
@@ -76,7 +79,7 @@ type Resolver struct {
 
 // NewResolver returns a resolver that waits at most waitLimit in all for each operator, and not after the end of ctx.
 func NewResolver(ctx context.Context, snapshot *Snapshot, waitLimit time.Duration) *Resolver {
-	return &Resolver{snapshot, ctx, waitLimit, map[int]time.Duration{}, map[int]bool{}}
+	return &Resolver{Snapshot: snapshot, ctx: ctx, waitLimit: waitLimit, waitTimes: map[int]time.Duration{}, hasFailed: map[int]bool{}}
 }
 
 // FindHolders is the exact form of [Snapshot.Holders]. It also returns the servers with [CoverageUnknown].
@@ -89,6 +92,13 @@ func (r *Resolver) FindHolders(id content.ID, addedEpoch uint64) (holders, unkno
 		}
 	}
 	return holders, unknown
+}
+
+// FindClaimants is [Snapshot.Claimants] without the servers whose gaps withdraw the file.
+func (r *Resolver) FindClaimants(id content.ID, addedEpoch uint64) []*ServerStatus {
+	return slices.DeleteFunc(r.Snapshot.Claimants(id), func(server *ServerStatus) bool {
+		return addedEpoch <= server.Claimed.Epoch && r.CheckClaimed(server, id, addedEpoch) == NotCovered
+	})
 }
 
 // CheckClaimed returns whether the latest inventory of server covers the live file id.
@@ -119,9 +129,13 @@ func (r *Resolver) CheckAudited(server *ServerStatus, id content.ID, addedEpoch 
 }
 
 func (r *Resolver) checkInventory(server *ServerStatus, inventory *attestation.Inventory, id content.ID, addedEpoch uint64) Coverage {
-	isCovered, err := attestation.ResolveCoverage(inventory, id, addedEpoch, r.Snapshot.shardBits, func(hash signing.Hash) (*attestation.Page, error) {
-		return r.fetchPage(server, hash)
-	})
+	shardBits, source := r.Snapshot.shardBits, func(hash signing.Hash) (*attestation.Page, error) { return r.fetchPage(server, hash) }
+	isCovered, err := attestation.ResolveCoverage(inventory, id, addedEpoch, shardBits, source)
+	if isCovered && r.HasEntryEpochs && !inventory.CoversEntry(id, addedEpoch, shardBits) {
+		if inventory, err = attestation.ResolvePage(inventory, id, source); err == nil && !inventory.CoversEntry(id, addedEpoch, shardBits) {
+			return CoverageUnknown
+		}
+	}
 	switch {
 	case err != nil:
 		r.hasFailed[server.Index] = true

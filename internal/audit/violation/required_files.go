@@ -54,6 +54,8 @@ type requiredFile struct {
 	dueAt       time.Time
 	epoch       uint64
 	incarnation signing.Incarnation
+	// isStaged means that epoch follows the object's, which further batches and the commit raise without a retirement.
+	isStaged bool
 	// denialEpoch is the server's epoch when it first signed "not claimed" for the file, which a timeout cannot cause.
 	denialEpoch uint64
 	isRetired   bool
@@ -86,7 +88,24 @@ type FileCheck struct {
 
 // RequireReceiptedFile adds a file for which epoch has a receipt of the server's incarnation.
 func (e *Evaluator) RequireReceiptedFile(r *Record, id content.ID, epoch uint64, incarnation signing.Incarnation, now time.Time) {
-	r.Receipts.add(requiredFile{id: id, dueAt: now.Add(e.Policy.ReceiptGracePeriod), epoch: epoch, incarnation: incarnation})
+	file := requiredFile{id: id, dueAt: now.Add(e.Policy.ReceiptGracePeriod), epoch: epoch, incarnation: incarnation, isStaged: true}
+	e.followStage(&file) // The commit may already be in the ledger.
+	r.Receipts.add(file)
+}
+
+// followStage moves file to the epoch of its object, until that is published.
+func (e *Evaluator) followStage(file *requiredFile) {
+	if !file.isStaged {
+		return
+	}
+	record, found, err := e.LookupID(file.id)
+	if err != nil || !found {
+		return
+	}
+	if record.IsLive() && record.PurgedEpoch < file.epoch {
+		file.epoch = max(file.epoch, record.AddedEpoch)
+	}
+	file.isStaged = record.IsStaged()
 }
 
 // RequireDeniedRepairs adds the files that a challenge of repair progress found denied, so that
@@ -152,6 +171,7 @@ func (e *Evaluator) planFileCheck(r *RequiredFiles, statement *attestation.State
 	var claimedIDs []content.ID
 	var due [stateUnproven + 1][]content.Object
 	for _, file := range r.files {
+		e.followStage(&file)
 		isClaimed := file.state == statePending && statement.Inventory.Covers(file.id, file.epoch, e.Policy.ShardBits)
 		if isClaimed {
 			claimedIDs = append(claimedIDs, file.id)

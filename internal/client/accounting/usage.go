@@ -14,6 +14,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/description"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -70,20 +71,28 @@ func FetchUsage(ctx context.Context, c *session.Client, from, to time.Time, omit
 func scanManifest(ctx context.Context, snapshot *audit.Snapshot, scanEntries func(visit func(manifest.Entry) bool) error) (dataSets []string, auditedBytes []int64, err error) {
 	auditedBytes = make([]int64, len(snapshot.Members.Operators))
 	resolver := audit.NewResolver(ctx, snapshot, audit.ScanWaitLimit)
-	isSeen, countedAt := map[uint64]struct{}{}, make([]int, len(auditedBytes))
+	// An inventory names an object by the epoch of its earliest entry.
+	firstEpochs, countedAt, callCount := map[uint64]uint64{}, make([]int, len(auditedBytes)), 0
+	addBytes := func(id content.ID, epoch uint64, byteCount int64) {
+		callCount++
+		holders, _ := resolver.FindHolders(id, epoch)
+		for _, holder := range holders {
+			if operator := holder.OperatorIndex; countedAt[operator] != callCount {
+				countedAt[operator], auditedBytes[operator] = callCount, max(0, auditedBytes[operator]+byteCount)
+			}
+		}
+	}
 	err = scanEntries(func(entry manifest.Entry) bool {
 		if slices.Contains(description.Names, path.Base(entry.Path)) {
 			dataSets = append(dataSets, path.Dir(entry.Path))
 		}
 		fingerprint := binary.BigEndian.Uint64(entry.Object.ID[:])
-		if _, isDuplicate := isSeen[fingerprint]; !isDuplicate && !entry.IsRetired() {
-			isSeen[fingerprint] = struct{}{}
-			holders, _ := resolver.FindHolders(entry.Object.ID, entry.StoredEpoch())
-			for _, holder := range holders {
-				if operator := holder.OperatorIndex; countedAt[operator] != len(isSeen) {
-					countedAt[operator], auditedBytes[operator] = len(isSeen), auditedBytes[operator]+entry.Object.Size
-				}
+		if firstEpoch, isDuplicate := firstEpochs[fingerprint]; !entry.IsRetired() && (!isDuplicate || entry.StoredEpoch() < firstEpoch) {
+			if isDuplicate {
+				addBytes(entry.Object.ID, firstEpoch, -entry.Object.Size)
 			}
+			firstEpochs[fingerprint] = entry.StoredEpoch()
+			addBytes(entry.Object.ID, entry.StoredEpoch(), entry.Object.Size)
 		}
 		return true
 	})

@@ -40,3 +40,18 @@ func TestAuditedBytesIncludeTheFilesInInventoryPages(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "audited bytes", actual[0], storedCount)
 }
+
+func TestAuditedBytesOmitAWithdrawnFileThatHasALaterPath(t *testing.T) {
+	inventory := attestation.Inventory{Epoch: 5, Shards: attestation.NewShardSet(0)}
+	inventory.SetGaps(map[uint32]attestation.EpochRange{0: {First: 1, Last: 1}})
+	snapshot := audit.NewSnapshot(time.Time{}, membershiptest.New(1, 1).Genesis.Members, 1, []*audit.ServerStatus{{State: audit.Verified, Claimed: inventory, Audited: inventory}})
+	withdrawn, stored := content.Object{ID: content.ID{0, 1}, Size: 100}, content.Object{ID: content.ID{0, 2}, Size: 7}
+	_, actual, err := scanManifest(t.Context(), snapshot, func(visit func(manifest.Entry) bool) error {
+		for _, entry := range []manifest.Entry{{AddedEpoch: 3, Object: withdrawn}, {AddedEpoch: 2, Object: stored}, {AddedEpoch: 1, Object: withdrawn}} {
+			visit(entry)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, "audited bytes", actual[0], stored.Size)
+}

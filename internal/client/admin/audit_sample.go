@@ -65,7 +65,7 @@ func ListClaimedObjects(ctx context.Context, c *session.Client, inventory *attes
 			if entry.IsRetired() {
 				return true
 			}
-			if inventory.Covers(entry.Object.ID, entry.AddedEpoch, c.Genesis.Policy.ShardBits) {
+			if inventory.CoversEntry(entry.Object.ID, entry.StoredEpoch(), c.Genesis.Policy.ShardBits) {
 				objects = append(objects, entry.Object)
 			}
 			entryCount++

@@ -29,5 +29,7 @@ func FetchHolders(ctx context.Context, c *session.Client, reference string) (rep
 	if err != nil {
 		return report.Holders{}, err
 	}
-	return audit.DescribeHolders(audit.NewResolver(ctx, mesh.Snapshot, audit.ScanWaitLimit), listing.GetObject(file), file.AddedEpoch), ctx.Err()
+	resolver := audit.NewResolver(ctx, mesh.Snapshot, audit.ScanWaitLimit)
+	resolver.HasEntryEpochs = true
+	return audit.DescribeHolders(resolver, listing.GetObject(file), file.AddedEpoch), ctx.Err()
 }

@@ -22,12 +22,17 @@ func (r indexRecord) isPublished() bool { return r.AddedEpoch != 0 }
 
 func (r indexRecord) exists() bool { return r.isPublished() || r.stagedCount > 0 }
 
-// toStored returns the object as a holder treats it: a staged one is live, and has no path.
+// toStored returns the object as a holder treats it: a staged one is live, and has no path. One that was staged before its
+// retirement keeps its epoch: holders notice only a change to the current epoch, and their gaps would miss the object.
 func (r indexRecord) toStored() ObjectRecord {
 	if r.stagedCount == 0 || (r.isPublished() && r.IsLive()) {
 		return r.ObjectRecord
 	}
-	return ObjectRecord{Object: r.Object, AddedEpoch: max(r.stagedEpoch, r.AddedEpoch), PurgedEpoch: r.PurgedEpoch}
+	stored := ObjectRecord{Object: r.Object, AddedEpoch: r.AddedEpoch, PurgedEpoch: r.PurgedEpoch}
+	if r.stagedEpoch > r.RetiredEpoch {
+		stored.AddedEpoch = r.stagedEpoch
+	}
+	return stored
 }
 
 // applyStaged counts the results of newStagedEntry among changed, and returns the other entries. It reorders changed.

@@ -337,6 +337,19 @@ func TestHoldersSeeStagedObjectsAndReadersDoNot(t *testing.T) {
 	}
 }
 
+func TestRetirementBesideAStageKeepsTheEpochOfItsObject(t *testing.T) {
+	l, importer, operation := ledgertest.Open(t, archive), ledgertest.Open(t, archive), changesettest.Add("new", []byte("shared"))
+	expected := l.Publish(map[string][]byte{"old": []byte("shared")}).Header.Epoch
+	l.Stage("name", operation)
+	l.Retire("test", "old")
+	require.NoError(t, importFrom(t.Context(), importer.Ledger, l.Ledger, fetchFrom(l.Ledger)))
+	for _, store := range []*ledgertest.Ledger{l, importer} {
+		if record, _, err := store.LookupID(operation.Object.ID); err != nil || !record.IsStaged() || record.AddedEpoch != expected {
+			t.Errorf("record=%+v err=%v, expected a staged object of epoch=%d", record, err, expected)
+		}
+	}
+}
+
 func TestDiscardedObjectIsRetiredForHoldersAlsoAfterARebuild(t *testing.T) {
 	l, operation := ledgertest.Open(t, archive), changesettest.Add("a", nil)
 	l.SetMaxIncrementalEntryCount(0)

@@ -64,6 +64,13 @@ func (i *Inventory) CoversInShard(id content.ID, addedEpoch uint64, shard uint32
 	return addedEpoch <= i.Epoch && !isInGap && !i.IsMissing(id)
 }
 
+// CoversEntry is [Inventory.Covers] for a caller that knows only the epoch of one manifest entry of id. Another
+// entry may have added the same bytes in any earlier epoch, so no earlier gap may hide them.
+func (i *Inventory) CoversEntry(id content.ID, entryEpoch uint64, shardBits int) bool {
+	gap := i.FindGap(content.Shard(id, shardBits))
+	return i.Covers(id, entryEpoch, shardBits) && i.Covers(id, min(entryEpoch, gap.First), shardBits)
+}
+
 // IsMissing reports whether id is in Missing.
 func (i *Inventory) IsMissing(id content.ID) bool {
 	if len(i.Missing) == 0 {

@@ -110,18 +110,27 @@ func ResolveCoverage(inventory *Inventory, id content.ID, addedEpoch uint64, sha
 	if !NeedsPages(inventory, id, addedEpoch, shardBits) {
 		return inventory.Covers(id, addedEpoch, shardBits), nil
 	}
+	exact, err := ResolvePage(inventory, id, source)
+	return err == nil && exact.Covers(id, addedEpoch, shardBits), err
+}
+
+// ResolvePage returns inventory with the exact gaps and ranges for id.
+func ResolvePage(inventory *Inventory, id content.ID, source PageSource) (*Inventory, error) {
 	hash := inventory.PageRoot
+	if hash == (signing.Hash{}) {
+		return inventory, nil
+	}
 	for shift := prefixBits - levelBits; shift >= 0; shift -= levelBits {
 		page, err := source(hash)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		if len(page.Children) == 0 {
 			exact := *inventory
 			exact.Gaps, exact.Retained = page.Gaps, page.Retained
-			return exact.Covers(id, addedEpoch, shardBits), nil
+			return &exact, nil
 		}
 		hash = page.Children[GetIDPrefix(id)>>shift%childCount]
 	}
-	return false, fmt.Errorf("the inventory with pageRoot=%s has more than %d levels", inventory.PageRoot, prefixBits/levelBits)
+	return nil, fmt.Errorf("the inventory with pageRoot=%s has more than %d levels", inventory.PageRoot, prefixBits/levelBits)
 }
