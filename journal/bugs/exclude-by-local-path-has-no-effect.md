@@ -13,8 +13,8 @@ A file that one of them matches, and no pattern does, stops the command before i
 | Apply the other readings silently | A pattern would mean different things in different working directories |
 | Look the literal path up on the disk | It misses `survey/private/*.csv`, nested names, buckets and paths of the archive |
 
-**Limits.** A misspelled name, or one in another letter case, names nothing and is accepted.
+**Limits.** A misspelled name names nothing and is accepted. So is one in another letter case, unless the file system ignores case and the pattern is a whole path.
 
-**Tests.** `TestPublishRefusesAnExcludeThatNamesAFileWithoutMatchingIt` and `TestGetKeepsAFileThatAnExcludeNamesWithoutMatchingIt` failed without the fix.
+**Tests.** `TestPublishRefusesAnExcludeThatNamesAFileWithoutMatchingIt`, `TestExcludeInAnotherCaseIsRefusedWhereTheFileSystemIgnoresCase` and `TestGetKeepsAFileThatAnExcludeNamesWithoutMatchingIt` failed without the fix.
 
 **Cost.** If a pattern has another reading, `publish` iterates its list of files once more.

@@ -68,10 +68,14 @@ func (s Server) saveFiles(ctx context.Context, r request, output io.Writer) erro
 	group.Go(func() (err error) {
 		defer close(targets)
 		defer func() { err = cmp.Or(err, inspections.Wait()) }()
+		checkCollision := localcopy.NewCollisionCheck()
 		for next, err := range s.resolvePaths(ctx, r) {
 			var destination string
 			if err == nil {
 				destination, err = r.findDestination(next)
+			}
+			if err == nil {
+				err = checkCollision(destination)
 			}
 			if err != nil || ctx.Err() != nil {
 				return cmp.Or(err, ctx.Err())

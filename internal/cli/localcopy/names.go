@@ -113,6 +113,30 @@ func (d *collisionDetector) addName(level *directoryNames, directory []string, n
 	return nil
 }
 
+// NewCollisionCheck returns a function that fails for an absolute path which the file system cannot tell from an earlier one.
+// It finds every such pair if the paths of each directory are consecutive.
+func NewCollisionCheck() func(localPath string) error {
+	detector := collisionDetector{isSameName: func(directory, first, second string) bool {
+		if first == second {
+			return false
+		}
+		if !filepath.IsAbs(directory + "/") { // Joining the segments has dropped the empty first one.
+			directory = "/" + directory
+		}
+		local, err := os.OpenRoot(directory)
+		for ; errors.Is(err, fs.ErrNotExist) && directory != filepath.Dir(directory); local, err = os.OpenRoot(directory) {
+			directory = filepath.Dir(directory)
+		}
+		if err != nil {
+			return false // No download can write there either.
+		}
+		defer func() { _ = local.Close() }() // Nothing is written through a directory handle.
+		isSame, _ := probeSameName(local, "", first, second)
+		return isSame
+	}}
+	return func(localPath string) error { return detector.checkPath(filepath.ToSlash(localPath)) }
+}
+
 // probeSameName creates first in a temporary subdirectory, which inherits the rules of directory,
 // and reports whether second then exists. Where it cannot write, no download overwrites a file either.
 func probeSameName(local *os.Root, directory, first, second string) (isSame bool, err error) {

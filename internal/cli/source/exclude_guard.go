@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -16,7 +17,7 @@ import (
 var ErrIneffectiveExclude = errors.New("a pattern does not exclude what it names")
 
 // ExcludeGuard detects a pattern that names an entry without matching it: a local path as a shell completes it, a path
-// in the archive or a bucket, a name with glob characters or in another Unicode normalization, or a comma-separated list.
+// in the archive or a bucket, a name with glob characters or in another spelling, or a comma-separated list.
 // The zero value accepts every name.
 type ExcludeGuard struct {
 	// intended has the other readings of the patterns, and written the pattern that each comes from.
@@ -33,6 +34,11 @@ func NewExcludeGuard(patterns []string, directory string, prefixes ...string) (g
 			readings = listReadings(pattern, directory, prefixes)
 		}
 		for _, reading := range readings {
+			if storedName := findStoredName(directory, reading); storedName != "" {
+				readings = append(readings, "/"+storedName)
+			}
+		}
+		for _, reading := range readings {
 			for _, glob := range []string{reading, escapeBrackets(reading)} {
 				for _, intended := range []string{glob, norm.NFC.String(glob), norm.NFD.String(glob)} {
 					if intended != pattern && !slices.Contains(guard.intended, intended) && (Filter{Patterns: []string{intended}}).Validate() == nil {
@@ -43,6 +49,29 @@ func NewExcludeGuard(patterns []string, directory string, prefixes ...string) (g
 		}
 	}
 	return guard
+}
+
+// findStoredName returns the spelling with which the tree at directory lists the existing name, if that has another letter case, and otherwise "".
+func findStoredName(directory, name string) (storedName string) {
+	name = strings.TrimPrefix(path.Clean(name), "/")
+	if _, err := os.Lstat(directory + "/" + name); directory == "" || err != nil {
+		return ""
+	}
+	for segment := range strings.SplitSeq(name, "/") {
+		spelling := segment
+		for entry, err := range readDirectory(os.DirFS(directory), cmp.Or(storedName, ".")) {
+			if err == nil && strings.EqualFold(entry.Name(), segment) {
+				if spelling = entry.Name(); spelling == segment {
+					break
+				}
+			}
+		}
+		storedName = path.Join(storedName, spelling)
+	}
+	if storedName == name {
+		return ""
+	}
+	return storedName
 }
 
 // escapeBrackets escapes the glob characters that do not match themselves.
