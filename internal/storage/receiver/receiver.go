@@ -9,11 +9,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"syscall"
 	"time"
 
@@ -36,9 +36,11 @@ import (
 )
 
 const (
-	// maxUploadCount bounds the authenticated uploads in progress. Others wait for uploadQueueTimeout.
+	// maxUploadCount bounds the authenticated uploads in progress, and apart from them the short ones. Others wait for uploadQueueTimeout.
 	maxUploadCount     = 32
 	uploadQueueTimeout = 10 * time.Second
+	// A short upload starts a job, or has up to maxShortObjectCount objects, each within its share of maxShortBytes.
+	maxShortObjectCount, maxShortBytes = 8, 1 << 20
 	// uploadProgressTimeout is the time in which an upload must deliver uploadProgressBytes.
 	uploadProgressTimeout = time.Minute
 	uploadProgressBytes   = 64 << 10
@@ -56,6 +58,7 @@ type Ledger interface {
 type Storage interface {
 	CheckUploadSpace() error
 	RefusesUploads() bool
+	IsFull() bool
 	Usage() objectstore.Usage
 	FindPurged(objects []content.Object) (indexes []uint32, err error)
 	CheckOwnCopy(object content.Object) (isIntact bool, err error)
@@ -86,7 +89,7 @@ type Receiver struct {
 
 	config                   Config
 	jobs                     jobTable
-	slots                    *semaphore.Weighted
+	slots, shortSlots        *semaphore.Weighted
 	runningUploads           uploadRegistry
 	receipted                receiptedLists
 	receipts, refusedUploads prometheus.Counter
@@ -97,7 +100,7 @@ func New(config Config) *Receiver {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	factory := promauto.With(config.Metrics)
 	return &Receiver{
-		config: config, slots: semaphore.NewWeighted(maxUploadCount),
+		config: config, slots: semaphore.NewWeighted(maxUploadCount), shortSlots: semaphore.NewWeighted(maxUploadCount),
 		receipts:       factory.NewCounter(prometheus.CounterOpts{Name: "mirrormesh_storage_receipts_total", Help: "Storage receipts signed."}),
 		refusedUploads: factory.NewCounter(prometheus.CounterOpts{Name: "mirrormesh_storage_refused_uploads_total", Help: "Uploads that were refused or failed."}),
 	}
@@ -183,10 +186,11 @@ func (r *Receiver) receiveUpload(ctx context.Context, parameters url.Values, sou
 	}
 	queueContext, cancel := context.WithTimeout(ctx, uploadQueueTimeout)
 	defer cancel()
-	if r.slots.Acquire(queueContext, 1) != nil {
-		return protocol.UploadResult{}, fmt.Errorf("server is busy with %d uploads", maxUploadCount)
+	slots := r.selectSlots(offer)
+	if slots.Acquire(queueContext, 1) != nil {
+		return protocol.UploadResult{}, newUploadError(http.StatusServiceUnavailable, "server is busy with %d uploads", maxUploadCount)
 	}
-	defer r.slots.Release(1)
+	defer slots.Release(1)
 	inbound.ReportAdmission(ctx)
 	defer r.runningUploads.addBody(parameters.Get(protocol.UploadIDParameter), body)()
 
@@ -212,6 +216,15 @@ func (r *Receiver) receiveUpload(ctx context.Context, parameters url.Values, sou
 		}
 		return receiveObjects(upload, offer.Objects, header, bufio.NewReaderSize(r.config.Inbound.LimitReader(ctx, body), uploadBufferSize))
 	})
+}
+
+// selectSlots keeps a small save from waiting behind bulk uploads.
+func (r *Receiver) selectSlots(offer protocol.UploadOffer) *semaphore.Weighted {
+	isLarge := func(object content.Object) bool { return object.Size > maxShortBytes/int64(len(offer.Objects)) }
+	if len(offer.Sources) > 0 || (len(offer.Objects) <= maxShortObjectCount && !slices.ContainsFunc(offer.Objects, isLarge)) {
+		return r.shortSlots
+	}
+	return r.slots
 }
 
 // startJob stores the objects of offer from its sources, in the background.
