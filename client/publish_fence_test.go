@@ -115,6 +115,17 @@ func TestRetirementFencesAnAbandonedAddition(t *testing.T) {
 	}
 }
 
+func TestRetirementFencesTheLongestDirectory(t *testing.T) {
+	t.Parallel()
+	directory := strings.Repeat("d", manifest.MaxPathBytes-2)
+	for _, path := range []string{directory, directory + "/a"} {
+		f := abandonChange(t, path)
+		if _, err := f.publisher.PlanRetirement(t.Context(), directory, client.RetireOptions{Recursive: true}); !errors.Is(err, client.ErrNotFound) || f.isChangeValid() {
+			t.Errorf("pathBytes=%d: PlanRetirement = %.200v with isChangeValid=%t", len(path), err, f.isChangeValid())
+		}
+	}
+}
+
 // checkAbandonedChange lets falseCount servers answer each change with answer, and requires that a command succeeds exactly if it fences.
 func checkAbandonedChange(t *testing.T, answer func(*apitest.Mesh, http.ResponseWriter)) {
 	for _, falseCount := range []int{3, 4} {

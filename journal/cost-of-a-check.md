@@ -45,6 +45,18 @@ and together with a hostile proposer can make the voters scan the manifest once 
 
 Eight commits that arrive together are all older than a small save, which waited for every one. A proposer now takes other changes first after the end of a stage: the save follows one commit, not four, in the test.
 
+## On real servers
+
+Four servers with 2 cores each, on one machine at a load average near 150, one run each. The publishers' paths alternate in one directory, and one client saves small files meanwhile.
+
+| Servers | Publishers | Failed publishers | Servers' CPU time | Slowest small save |
+|---|---|---|---|---|
+| All new | 8 of 25,000 files | 0 | 195 s | 10.8 s |
+| All new | 4 of 3,000 files, with paths of 1.5 KB | 0 | 31 s | 3.8 s |
+| Two of b6a80594, so that every quorum has both | The same | 0 | 149 s | Failed after 45 s |
+
+The mixed mesh then refused a stage with conflicts, and committed one with 3,000 junctions. No server refused a proposal. Saves can still stall until the last voter is upgraded.
+
 ## Not done
 
 Voters could start their check when the proposer starts its build, which would take the build off the critical path. It needs a new message.

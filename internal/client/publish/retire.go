@@ -102,13 +102,23 @@ func (p *Publisher) PlanRetirement(ctx context.Context, path string, options mod
 }
 
 // certifyFence certifies a publication without operations that fences path, and with isRecursive the paths under it.
+// A path that is too long for both ranges in one fence takes two.
 func (p *Publisher) certifyFence(ctx context.Context, path string, isRecursive bool) error {
-	fence := &changeset.Precondition{Epoch: manifest.NewestEpoch, Ranges: []manifest.PathRange{manifest.NewPathRange(path, path)}}
+	ranges := []manifest.PathRange{manifest.NewPathRange(path, path)}
 	if isRecursive {
-		fence.Ranges = append(fence.Ranges, manifest.NewDirectoryRange(path))
+		ranges = append(ranges, manifest.NewDirectoryRange(path))
 	}
-	pending := &draft{body: changeset.Publication{Precondition: fence}}
-	return p.retrySave(ctx, func() error { return p.certifyPublication(ctx, pending, nil) })
+	rangeCount := len(ranges)
+	if !changeset.CanFenceRanges(ranges) {
+		rangeCount = 1
+	}
+	for part := range slices.Chunk(ranges, rangeCount) {
+		pending := &draft{body: changeset.Publication{Precondition: &changeset.Precondition{Epoch: manifest.NewestEpoch, Ranges: part}}}
+		if err := p.retrySave(ctx, func() error { return p.certifyPublication(ctx, pending, nil) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // selectRetiredVersions is [Publisher.PlanRetirement] after its fence.
