@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -21,13 +22,14 @@ const maxPurgedPathBytes = 2 << 20
 var errAlreadyPurged = errors.New("every retired version is already purged")
 
 func newPurgeCommand(global *globalOptions) *cobra.Command {
-	draft := &purgeDraft{isListed: map[manifest.Key]bool{}}
+	draft := &purgeDraft{isListed: map[manifest.Key]bool{}, repeated: map[client.Hash]client.File{}}
 	command := attachDraftFlow(global, &cobra.Command{
 		Use: "purge REFERENCE...", Short: "Delete the bytes of retired files before the retention period ends", Args: cobra.MinimumNArgs(1),
 		Long: `
 A reference is a file, a directory or a hash, and covers each of its retired versions. Every server
 that is online deletes the bytes within a minute, except from an adopted tree: the report names the
-servers that have one. It needs the admins, and cannot be undone.
+servers that have one. It needs the admins, and cannot be undone. A repeated purge also deletes the
+copies that an unfinished publish has uploaded since.
 In an archive of format 1, the deletion of a new file takes up to 17 hours.`,
 		Example: "  mirrormesh admin purge surveys/2026/raw --key admin.key",
 	}, draft.build)
@@ -56,9 +58,11 @@ type purgeDraft struct {
 	versions  []membership.PurgedVersion
 	isListed  map[manifest.Key]bool
 	pathBytes int
+	// repeated has the newest version of each content that is already purged.
+	repeated map[client.Hash]client.File
 	// restorable has a restorable version of each content. No publisher has retired such a version.
 	restorable map[client.Hash]client.File
-	// adoptingServers is set if every version is already purged.
+	// adoptingServers is set if there is nothing to submit.
 	adoptingServers []string
 	// isFull is set once a version has been left for a further purge.
 	isFull bool
@@ -76,6 +80,9 @@ func (d *purgeDraft) build(state changeContext, references []string) (membership
 			return change, err
 		}
 	}
+	if d.members.HasFormat(2) && !d.isFull {
+		d.addRepeatedVersions()
+	}
 	if len(d.versions) == 0 {
 		d.adoptingServers, err = d.listAdoptingServers()
 		return change, cmp.Or(err, errAlreadyPurged)
@@ -91,6 +98,21 @@ func (d *purgeDraft) build(state changeContext, references []string) (membership
 		}
 	}
 	return change, nil
+}
+
+// addRepeatedVersions purges contents again, since only that voids the pins of a later upload with --allow-purged, which no
+// manifest shows. Those purged longest ago come first, so that repeated commands cover any number.
+func (d *purgeDraft) addRepeatedVersions() {
+	repeated := slices.SortedFunc(maps.Values(d.repeated), func(a, b client.File) int {
+		return cmp.Or(cmp.Compare(a.PurgedEpoch, b.PurgedEpoch), cmp.Compare(a.Path, b.Path), cmp.Compare(a.AddedEpoch, b.AddedEpoch))
+	})
+	for index, file := range repeated {
+		if d.addVersions(file); d.isFull {
+			printLine(d.command.ErrOrStderr(), "warning: %d contents that are already purged do not fit; if a publish has uploaded them since, repeat the command", len(repeated)-index)
+			break
+		}
+	}
+	d.isFull = false
 }
 
 // listAdoptingServers names each server that has attested an adopted tree.
@@ -155,6 +177,8 @@ func (d *purgeDraft) addReference(reference string) error {
 		case !d.isPurged(newest): // The bytes were published again after their purge.
 			hasPurgeable = true
 			d.addVersions(newest)
+		default:
+			d.repeated[newest.BLAKE3] = newest
 		}
 	}
 	return d.reportKeptVersions(fmt.Sprintf("%q", reference), kept, hasPurgeable)

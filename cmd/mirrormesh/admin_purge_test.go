@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func TestPurgeKeepsTheBytesOfARestorableVersion(t *testing.T) {
@@ -75,4 +77,22 @@ func TestVersionsShowsAPurgeOfFormat1(t *testing.T) {
 	for path, expected := range map[string]string{"first": `"purged"`, "second": `"retired"`} {
 		f.checkContains(f.run(exitSuccess, "versions", path, "--json"), expected)
 	}
+}
+
+func TestRepeatedPurgeIsDraftedAndAnEarlierOneIsNotItsEffect(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.Publish(map[string][]byte{"personal": {10}, "other": {11}})
+	epoch := f.Source.Current().Header.Epoch
+	f.Source.Retire("personal data", "personal", "other")
+	f.Source.Purge("personal", epoch)
+	f.run(exitSuccess, "admin", "purge", "personal", "--output", "purge.json")
+	f.Source.Purge("other", epoch)
+	f.checkContains(f.run(exitFailure, "change", "submit", "purge.json", "--dry-run"), "revision")
+}
+
+func TestKnownIssueContentThatWasOnlyStagedCannotBePurged(t *testing.T) {
+	f, data := newOwnerFixture(t), []byte("private")
+	f.Source.Stage("publish private/", changesettest.Add("private/a", data))
+	exitCode := runCommandLine(t.Context(), []string{"admin", "purge", "blake3:" + content.DescribeBytes(data).ID.String(), "--dry-run"}, io.Discard, io.Discard)
+	knownissue.ExpectFailure(t, exitCode == exitSuccess, "admin purge of a staged hash has exitCode=%d", exitCode)
 }

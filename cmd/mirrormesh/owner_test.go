@@ -103,7 +103,7 @@ func TestRepeatedPurgeCoversBytesThatWerePublishedAgain(t *testing.T) {
 	epoch := f.Source.Current().Header.Epoch
 	f.Source.Retire("personal data", "patients")
 	f.Source.Purge("patients", epoch)
-	f.checkContains(f.run(exitSuccess, "admin", "purge", "patients", "--dry-run"), "Already purged")
+	f.checkContains(f.run(exitSuccess, "admin", "purge", "patients", "--dry-run"), "blake3:"+content.DescribeBytes([]byte{10}).ID.String())
 	f.Publish(map[string][]byte{"backup": {10}})
 	f.checkContains(f.run(exitFailure, "admin", "purge", "patients", "--dry-run"), "readable at backup")
 	f.Source.Retire("personal data", "backup")

@@ -75,7 +75,12 @@ func HasEffect(ctx context.Context, c *session.Client, members *membership.Membe
 		keys = append(keys, manifest.Key{Path: version.Path, AddedEpoch: version.AddedEpoch})
 	}
 	entries, err := listing.LookupVersions(ctx, c, keys)
-	return err == nil && !slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.PurgedEpoch == 0 }), err
+	// A purge from before the draft does not cover the uploads since.
+	draftEpoch := change.LastValidEpoch - min(change.LastValidEpoch, membership.DraftValidEpochCount)
+	if draftEpoch > c.Epoch().Number { // Its author has extended LastValidEpoch.
+		draftEpoch = 0
+	}
+	return err == nil && !slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return entry.PurgedEpoch <= draftEpoch }), err
 }
 
 // FetchArchiveFile implements client.Client.FetchArchiveFile.
