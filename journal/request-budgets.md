@@ -33,8 +33,34 @@ Before it, the client has 1 to 2 s. Sending the first byte of the status line as
 
 The wait is 20 s. It is shorter on three `/v1` routes, whose callers have short timeouts and other servers.
 
+## Measured
+
+A model ran these on a shared machine under other load, so only counts are given.
+
+`BenchmarkVerifiedRead` has 70, 75 and 113 allocations for 4 KiB, 64 KiB and 1 MiB, before and after.
+
+5,000 clients from 1,000 addresses requested one route and then stalled, and 5,000 more disconnected at once. The process had 1 GiB for its data, and 16,384 descriptors, so 4,096 connections.
+The routes followed one another on the same process, once each. The data set had 3,000 files, a file of 16 MiB and 3,000 authors.
+
+| Route | Mirror: peak MiB, descriptors | Gateway: peak MiB, descriptors |
+|---|---|---|
+| File | 289, 12,350 | 386, 4,185 |
+| HTML listing | 379, 4,175 | 366, 4,301 |
+| S3 listing | 348, 4,943 | 397, 4,572 |
+| ZIP | 450, 4,629 | 482, 4,243 |
+| Metalink | 187, 4,185 | 260, 6,266 |
+| Data set page | 341, 4,305 | 343, 4,475 |
+| Search, sitemap | 403, 4,188 | 361, 5,796 |
+| Dashboard, `archive.json`, `/v1/attestations`, `/v1/events` | 366, 4,207 | |
+
+2.5 s after each flood, the route answered 200 within 0.5 s. The exception was the gateway's S3 listing, which took 3.1 to 3.5 s in three of four floods, for a cause that was not found.
+The floods also logged 38,549 warnings, one for each listing whose connection had been closed. Such a request now fails as a cancellation, which is not logged.
+
 ## What remains
 
-- Clients are told apart by the address of the connection, so all readers behind a proxy are one.
+- Behind a proxy that `trusted_proxies` does not name, all readers are one client.
+- A gateway asks the mirrors for the epoch or the membership once for each request that needs it, outside any queue.
+- A field of 1 MiB in a description still makes a page of up to 23 MB. It is rendered alone, and charged to the budget of responses.
+- The match of a search against the data sets has no deadline. Its time is charged afterwards.
 - Many addresses together can still use up a queue. Its requests then get 503, and the other kinds are not affected.
 - The slots of a share count elapsed time, not CPU time, so an overloaded machine grants less.

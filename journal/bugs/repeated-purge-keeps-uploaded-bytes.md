@@ -13,3 +13,4 @@ A drafted purge counts as certified only if its versions were purged after the d
 
 **Still open.** Bytes that no version ever had cannot be purged: `TestKnownIssueContentThatWasOnlyStagedCannotBePurged`. A purge by ID could name them, but voters void receipts only for objects
 that the manifest has held. A holder that deleted them early would let a publisher certify a file without bytes, so the fix needs a new certified rule.
+The smallest one: a purge by IDs voids the earlier receipts of any object that no readable version has, and removes it from every stage. Holders then void the same pins. It needs a new format.

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,8 @@ type siteHandler struct {
 	reader *Reader
 	// keepProofs makes all later fetches store their proofs. A gateway that no client uses as its site cache needs none.
 	keepProofs func()
+	// responseCount counts the responses being sent. Beyond maxCopyBufferCount, each buffers one block.
+	responseCount atomic.Int32
 }
 
 // NewSiteHandler implements client.NewSiteHandler.
@@ -116,7 +119,12 @@ func (h *siteHandler) serveSpans(ctx context.Context, list string, writer http.R
 		return http.StatusBadGateway, err
 	}
 	writer.Header().Set("Content-Length", strconv.FormatInt(contentLength, 10))
-	output := bufio.NewWriterSize(writer, int(min(contentLength, copyBufferBytes)))
+	bufferBytes := min(contentLength, copyBufferBytes)
+	defer h.responseCount.Add(-1)
+	if h.responseCount.Add(1) > maxCopyBufferCount {
+		bufferBytes = min(bufferBytes, blockBytes)
+	}
+	output := bufio.NewWriterSize(writer, int(bufferBytes))
 	for index, span := range spans {
 		if h.writeSpan(ctx, files[index], span.ToObjectSpan(), output) != nil {
 			break

@@ -19,7 +19,7 @@ import (
 
 const (
 	searchPageSize = 100
-	// One request scans paths for at most maxSearchDuration, and then links to the rest of the search.
+	// One request scans paths for at most maxSearchDuration, or less once the share is used up, and then links to the rest of the search.
 	maxSearchDuration = 5 * time.Second
 	// All searches together get searchCoreShare. The stable address sends few files, and gives them more.
 	searchCoreShare, stableCoreShare = 0.1, 1.0
@@ -82,7 +82,8 @@ func (s *Site) buildSearch(ctx context.Context, current *page) error {
 		found = snapshot.FindDataSets(query, data.Directory)
 	}
 	if data.Text != "" && skippedCount == 0 {
-		data.Paths = snapshot.FindPaths(query, data.Directory, from, searchPageSize, time.Now().Add(maxSearchDuration))
+		duration := min(maxSearchDuration, slot.ComputeAllowance()/time.Duration(search.CountWorkers()))
+		data.Paths = snapshot.FindPaths(query, data.Directory, from, searchPageSize, time.Now().Add(duration))
 	}
 	slot.ExtraTime = data.Paths.ExtraTime
 	data.DataSetCount, data.DataSets = len(found.Matches), found.Matches[min(int(skippedCount), len(found.Matches)):]

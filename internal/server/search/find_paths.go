@@ -26,11 +26,15 @@ type PathPage struct {
 	ExtraTime time.Duration
 }
 
-// FindPaths returns the live paths under directory, starting at from, that match query. It stops at limit matches, or at deadline.
+// CountWorkers returns the number of cores that [Snapshot.FindPaths] uses.
+func CountWorkers() int { return min(max(1, runtime.GOMAXPROCS(0)/2), maxWorkerCount) }
+
+// FindPaths returns the live paths under directory, starting at from, that match query. It stops at limit matches,
+// or at deadline, after at least one block.
 func (s *Snapshot) FindPaths(query Query, directory, from string, limit int, deadline time.Time) (page PathPage) {
 	prefix, paths := manifest.FormatPrefix(directory), manifest.NewDirectoryRange(directory)
 	from = max(from, prefix)
-	workers := make([]pathWorker, min(max(1, runtime.GOMAXPROCS(0)/2), maxWorkerCount))
+	workers := make([]pathWorker, CountWorkers())
 	defer func() {
 		for _, worker := range workers[1:] {
 			page.ExtraTime += worker.busyTime
@@ -44,11 +48,8 @@ func (s *Snapshot) FindPaths(query Query, directory, from string, limit int, dea
 				batch = append(batch, b)
 			}
 		}
-		if batchSize > 1 && len(batch) > 0 && time.Now().After(deadline) {
-			page.NextFrom = max(from, batch[0].firstPath)
-			return page
-		}
-		for _, file := range searchBlocks(workers, batch, query, prefix) {
+		files, searchedCount := searchBlocks(workers, batch, query, prefix, func() bool { return batchSize > 1 && time.Now().After(deadline) })
+		for _, file := range files {
 			if file.Path < from {
 				continue
 			}
@@ -61,6 +62,10 @@ func (s *Snapshot) FindPaths(query Query, directory, from string, limit int, dea
 				from = manifest.NewPrefixRange(file.Path).End
 			}
 		}
+		if searchedCount < len(batch) {
+			page.NextFrom = max(from, batch[searchedCount].firstPath)
+			return page
+		}
 	}
 	return page
 }
@@ -71,22 +76,26 @@ type pathWorker struct {
 	busyTime time.Duration
 }
 
-// searchBlocks returns the files with prefix whose remaining path matches query.
-func searchBlocks(workers []pathWorker, blocks []*block, query Query, prefix string) []PathMatch {
+// searchBlocks returns the files with prefix whose remaining path matches query, from the first searchedCount blocks.
+func searchBlocks(workers []pathWorker, blocks []*block, query Query, prefix string, isLate func() bool) (_ []PathMatch, searchedCount int) {
 	matches := make([][]PathMatch, len(blocks))
 	var nextIndex atomic.Int64
 	var running sync.WaitGroup
 	for workerIndex := range min(len(workers), len(blocks)) {
 		running.Go(func() {
 			worker, startedAt := &workers[workerIndex], time.Now()
-			for index := nextIndex.Add(1) - 1; index < int64(len(blocks)); index = nextIndex.Add(1) - 1 {
+			for !isLate() {
+				index := nextIndex.Add(1) - 1
+				if index >= int64(len(blocks)) {
+					break
+				}
 				matches[index] = worker.searchBlock(blocks[index], query, prefix)
 			}
 			worker.busyTime += time.Since(startedAt)
 		})
 	}
 	running.Wait()
-	return slices.Concat(matches...)
+	return slices.Concat(matches...), min(int(nextIndex.Load()), len(blocks))
 }
 
 func (w *pathWorker) searchBlock(b *block, query Query, prefix string) (matches []PathMatch) {

@@ -103,3 +103,17 @@ func TestWordsAndPatternsMatchPaths(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchStopsInsideABatchAtItsDeadline(t *testing.T) {
+	changes := map[string]int64{}
+	for index := range 6000 {
+		changes[fmt.Sprintf("%s/%05d", strings.Repeat("d", 200), index)] = 1
+	}
+	blocks, checkCount := changePaths(new(Snapshot), changes).blocks, 0
+	query, err := ParseQuery("d")
+	require.NoError(t, err)
+	files, searchedCount := searchBlocks(make([]pathWorker, 1), blocks, query, "", func() bool { checkCount++; return checkCount > 1 })
+	if expected := len(blocks[0].listFiles()); len(blocks) < 2 || searchedCount != 1 || len(files) != expected {
+		t.Errorf("searchedCount=%d of %d blocks with fileCount=%d, expected 1 with %d", searchedCount, len(blocks), len(files), expected)
+	}
+}

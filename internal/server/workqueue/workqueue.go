@@ -48,9 +48,9 @@ func ComputeSlotCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 4), 16) }
 
 type clientKey struct{}
 
-// WithClient returns the context of the requests of client. All other contexts count as one client.
-func WithClient(ctx context.Context, client netip.Prefix) context.Context {
-	return context.WithValue(ctx, clientKey{}, client)
+// WithClient returns the context of requests whose sender getClient names. All other contexts count as one client.
+func WithClient(ctx context.Context, getClient func() netip.Prefix) context.Context {
+	return context.WithValue(ctx, clientKey{}, getClient)
 }
 
 // Queue is safe for concurrent use.
@@ -126,8 +126,10 @@ func (q *Queue) acquireSlot(ctx context.Context, isAdmitted bool) (*Slot, error)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	client, _ := ctx.Value(clientKey{}).(netip.Prefix)
-	slot := &Slot{queue: q, client: client, isAdmitted: isAdmitted, grants: make(chan struct{}, 1), queuedAt: time.Now()}
+	slot := &Slot{queue: q, isAdmitted: isAdmitted, grants: make(chan struct{}, 1), queuedAt: time.Now()}
+	if getClient, ok := ctx.Value(clientKey{}).(func() netip.Prefix); ok {
+		slot.client = getClient()
+	}
 	if !q.addWaiter(slot) {
 		return nil, q.errBusy
 	}
@@ -237,4 +239,14 @@ func (s *Slot) ShouldYield() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return len(q.clients) > 1 || (len(q.clients) == 1 && q.clients[s.client] == nil)
+}
+
+// ComputeAllowance returns the charge after which the next request still waits for at most half of MaxWait.
+// It requires a CoreShare. Work that can stop early stays within it, so that one client cannot use up the share.
+func (s *Slot) ComputeAllowance() time.Duration {
+	q := s.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	unusedSeconds := s.grantedAt.Sub(q.nextGrantAt).Seconds() + q.config.MaxWait.Seconds()/2
+	return time.Duration(min(unusedSeconds*q.config.CoreShare, BurstDuration.Seconds()) * float64(time.Second))
 }

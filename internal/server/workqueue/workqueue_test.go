@@ -14,7 +14,7 @@ import (
 )
 
 func newClientContext(t *testing.T, index byte) context.Context {
-	return WithClient(t.Context(), netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, index}), 32))
+	return WithClient(t.Context(), func() netip.Prefix { return netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, index}), 32) })
 }
 
 func TestClientsGetSlotsInTurnAndAdmittedStepsComeFirst(t *testing.T) {
@@ -99,4 +99,19 @@ func TestPanicReleasesItsSlot(t *testing.T) {
 		_ = queue.Run(t.Context(), func() error { panic("fault") })
 	}()
 	require.NoError(t, queue.Run(t.Context(), func() error { return nil }))
+}
+
+func TestWorkWithinItsAllowanceRefusesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := New(Config{SlotCount: 1, CoreShare: 0.1})
+		for range 20 {
+			slot, err := queue.Acquire(newClientContext(t, 1))
+			require.NoError(t, err)
+			if slot.ExtraTime = slot.ComputeAllowance(); slot.ExtraTime < time.Second {
+				t.Errorf("allowance=%v, expected at least 1s", slot.ExtraTime)
+			}
+			slot.Release()
+			require.NoError(t, queue.Run(newClientContext(t, 2), func() error { return nil }))
+		}
+	})
 }

@@ -76,6 +76,7 @@ func (c *connection) serveRequests() (needsHandover bool) {
 		}
 		c.unread = slices.Delete(c.unread, 0, headerLength)
 		c.request = Request{exchange: c, server: s, Context: c.socket.Context(), IsHead: c.parsed.IsHead, Path: path, RawQuery: c.parsed.RawQuery, remoteAddress: c.socket.RemoteAddress, Socket: c.socket}
+		c.request.identifyClient()
 		c.socket.MarkBusy()
 		c.beginResponse(time.Now(), c.request.IsHead)
 		c.request.dispatch(matched)

@@ -47,6 +47,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	if err == nil {
 		httpRequest.RemoteAddr = r.FindClientAddress().String()
 	}
+	r.identifyClient()
 	matched := s.findRoute(path)
 	if matched == nil {
 		matched = s.config.FindOtherRoute(r)

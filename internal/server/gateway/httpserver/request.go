@@ -99,17 +99,20 @@ func (r *Request) FindClientAddress() netip.AddrPort {
 
 // findForwardedClient reads forwardedFor from the right, and only as far as trusted proxies wrote it.
 func findForwardedClient(client netip.AddrPort, forwardedFor string, trustedProxies []netip.Prefix) netip.AddrPort {
-	if len(trustedProxies) == 0 {
-		return client
-	}
-	chain := strings.Split(forwardedFor, ",")
-	for _, text := range slices.Backward(chain) {
-		isTrusted := slices.ContainsFunc(trustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(client.Addr().Unmap()) })
-		address, err := netip.ParseAddr(strings.TrimSpace(text))
-		if !isTrusted || err != nil {
+	for forwardedFor != "" && slices.ContainsFunc(trustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(client.Addr().Unmap()) }) {
+		separatorIndex := strings.LastIndexByte(forwardedFor, ',')
+		address, err := netip.ParseAddr(strings.TrimSpace(forwardedFor[separatorIndex+1:]))
+		if err != nil {
 			break
 		}
-		client = netip.AddrPortFrom(address, 0)
+		client, forwardedFor = netip.AddrPortFrom(address, 0), forwardedFor[:max(separatorIndex, 0)]
 	}
 	return client
+}
+
+// identifyClient makes the bounds on each client apply to the one behind the trusted proxies.
+func (r *Request) identifyClient() {
+	if r.Socket != nil && len(r.server.config.TrustedProxies) > 0 {
+		r.Socket.SetClient(r.FindClientAddress().Addr())
+	}
 }

@@ -24,6 +24,7 @@ type byteBudget struct {
 
 type byteCharge struct {
 	byteCount int64
+	client    netip.Prefix
 	// progressOrder is lower for a connection that has been stalled for longer.
 	progressOrder int64
 	progressTime  time.Time
@@ -50,6 +51,10 @@ func (b *byteBudget) getTotalBytes() int64 {
 // charges and closes nothing, if that does not fit even without the connections that have to yield. The only charge always fits.
 func (b *byteBudget) setCharge(socket *Socket, byteCount int64) (isCharged bool) {
 	evicted := map[*Socket]byteCharge{}
+	var client netip.Prefix
+	if byteCount > 0 {
+		client = socket.getClient()
+	}
 	b.mutex.Lock()
 	isGrowing, limit := byteCount > b.charges[socket].byteCount, b.limit
 	if !socket.MayUseReserve.Load() {
@@ -58,12 +63,12 @@ func (b *byteBudget) setCharge(socket *Socket, byteCount int64) (isCharged bool)
 	b.removeLocked(socket)
 	if byteCount > 0 && !socket.isClosed.Load() {
 		b.progressCounter++
-		b.charges[socket] = byteCharge{byteCount: byteCount, progressOrder: b.progressCounter, progressTime: time.Now()}
+		b.charges[socket] = byteCharge{byteCount: byteCount, client: client, progressOrder: b.progressCounter, progressTime: time.Now()}
 		b.totalBytes += byteCount
 	}
 	isCharged = true
 	for isGrowing && b.totalBytes > limit && len(b.charges) > 1 && isCharged {
-		selected := b.selectSocketToClose(socket)
+		selected := b.selectSocketToClose(client)
 		if isCharged = selected != nil; isCharged {
 			evicted[selected] = b.charges[selected]
 			b.removeLocked(selected)
@@ -90,15 +95,15 @@ func (b *byteBudget) removeLocked(socket *Socket) {
 }
 
 // selectSocketToClose returns nil if no connection has to yield to requester.
-func (b *byteBudget) selectSocketToClose(requester *Socket) (selected *Socket) {
+func (b *byteBudget) selectSocketToClose(requester netip.Prefix) (selected *Socket) {
 	clientBytes := map[netip.Prefix]int64{}
-	for socket, charge := range b.charges {
-		clientBytes[socket.client] += charge.byteCount
+	for _, charge := range b.charges {
+		clientBytes[charge.client] += charge.byteCount
 	}
 	now, selectedBytes, selectedOrder := time.Now(), int64(0), int64(math.MaxInt64)
 	for socket, charge := range b.charges {
-		byteCount := clientBytes[socket.client]
-		if now.Sub(charge.progressTime) < b.stallTimeout && byteCount-charge.byteCount < clientBytes[requester.client] {
+		byteCount := clientBytes[charge.client]
+		if now.Sub(charge.progressTime) < b.stallTimeout && byteCount-charge.byteCount < clientBytes[requester] {
 			continue
 		}
 		if byteCount > selectedBytes || (byteCount == selectedBytes && charge.progressOrder < selectedOrder) {

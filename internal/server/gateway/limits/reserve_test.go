@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/objects"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -48,5 +50,24 @@ func TestAuditsAndRepairsAreServedWhileDownloadsFillTheTable(t *testing.T) {
 	}
 	if actual, expected := len(server.Gateway.Connections.ListSockets()), connectionLimit*33/32; actual > expected {
 		t.Errorf("%d connections are open, expected at most %d", actual, expected)
+	}
+}
+
+func TestOneReaderBehindAProxyCannotKeepOthersFromConnecting(t *testing.T) {
+	const connectionLimit = 16
+	catalog := gatewaytest.NewCatalog()
+	server := gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
+		config.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+	})
+	server.Gateway.Connections.SetConnectionLimits(connectionLimit, math.MaxInt)
+	gatewaytest.Publish(catalog, "f", gatewaytest.GenerateData(content.MaxSpanSize), server)
+	for range connectionLimit {
+		client := server.DialFrom("127.0.0.1")
+		fmt.Fprint(client, "GET /files/f HTTP/1.1\r\nHost: h\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n")
+		_, err := client.Reader.ReadByte()
+		require.NoError(t, err)
+	}
+	if actual := server.Fetch(http.MethodGet, "/files/", "X-Forwarded-For", "192.0.2.2").Status; actual != http.StatusOK {
+		t.Errorf("another reader has status=%d, expected %d", actual, http.StatusOK)
 	}
 }

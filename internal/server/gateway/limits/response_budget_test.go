@@ -1,6 +1,8 @@
 package limits_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -102,4 +104,15 @@ func TestNoConnectionIsClosedUnlessThatMakesRoom(t *testing.T) {
 		err = table.NewIdleSocket(index).ChargeResponse(streamedListingBytes - 4<<10)
 	}
 	client.RequestAll("/other", http.StatusNotFound)
+}
+
+// Any other error would be logged as a warning for each request.
+func TestChargeOnAClosedConnectionFailsAsACancellation(t *testing.T) {
+	server := gatewaytest.StartServer(t, gatewaytest.NewCatalog())
+	server.DialFrom("127.0.0.1").RequestAll("/other", http.StatusNotFound)
+	socket := server.Gateway.Connections.ListSockets()[0]
+	require.NoError(t, socket.Close())
+	if err := socket.ChargeResponse(streamedListingBytes); !errors.Is(err, context.Canceled) {
+		t.Errorf("ChargeResponse = %v, expected %v", err, context.Canceled)
+	}
 }

@@ -32,7 +32,7 @@ type Socket struct {
 	tcp   *tcpsocket.Socket
 	paced *bandwidth.Socket
 	table *Table
-	// client is the remote IPv4 address or IPv6 network.
+	// client is the IPv4 address or IPv6 network of the last request. Only its handler changes it, under Table.mutex.
 	client        netip.Prefix
 	RemoteAddress netip.AddrPort
 	// ctx ends when the connection is closed.
@@ -68,16 +68,41 @@ func (t *Table) newSocket(connection net.Conn, limiter *bandwidth.Limiter) *Sock
 	if remote, ok := connection.RemoteAddr().(*net.TCPAddr); ok {
 		s.RemoteAddress = remote.AddrPort()
 		address := s.RemoteAddress.Addr().Unmap()
-		s.client = netip.PrefixFrom(address, min(address.BitLen(), ipv6ClientBits)).Masked()
+		s.client = findClient(address)
 		if tcp != nil && address.IsLoopback() {
 			// A local proxy or reader shares no link with anyone, and BBR's pacing timers would
 			// double the CPU cost of large responses. After a failure, the system's default stays.
 			_ = tcp.SetCongestionControl("reno")
 		}
 	}
-	s.ctx, s.cancel = context.WithCancel(workqueue.WithClient(context.Background(), s.client))
+	s.ctx, s.cancel = context.WithCancel(workqueue.WithClient(context.Background(), s.getClient))
 	s.MarkIdle()
 	return s
+}
+
+func findClient(address netip.Addr) netip.Prefix {
+	return netip.PrefixFrom(address, min(address.BitLen(), ipv6ClientBits)).Masked()
+}
+
+func (s *Socket) getClient() netip.Prefix {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	return s.client
+}
+
+// SetClient counts s and its current request as those of address, which a trusted proxy has named.
+func (s *Socket) SetClient(address netip.Addr) {
+	client, t := findClient(address.Unmap()), s.table
+	if client == s.client {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, isOpen := t.sockets[s]; isOpen {
+		t.uncountLocked(s.client)
+		t.connectionCounts[client]++
+	}
+	s.client = client
 }
 
 // Context is that of the connection's requests. It ends when the connection is closed, and costs a request nothing.
@@ -133,7 +158,7 @@ func (s *Socket) ChargeResponse(byteCount int) error {
 		return ErrResponseMemoryFull
 	}
 	if s.isClosed.Load() {
-		return net.ErrClosed
+		return context.Canceled // The context of the request ends too.
 	}
 	return nil
 }

@@ -133,8 +133,12 @@ func (t *Table) removeLocked(socket *Socket) {
 	}
 	delete(t.sockets, socket)
 	t.removeFromReserveLocked(socket)
-	t.connectionCounts[socket.client]--
-	if t.connectionCounts[socket.client] == 0 {
-		delete(t.connectionCounts, socket.client)
+	t.uncountLocked(socket.client)
+}
+
+func (t *Table) uncountLocked(client netip.Prefix) {
+	t.connectionCounts[client]--
+	if t.connectionCounts[client] == 0 {
+		delete(t.connectionCounts, client)
 	}
 }

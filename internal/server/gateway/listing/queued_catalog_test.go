@@ -35,7 +35,7 @@ func TestLongListingYieldsToAnotherClientAndStaysComplete(t *testing.T) {
 			}))
 		})
 		synctest.Wait()
-		otherClient, startedAt := workqueue.WithClient(t.Context(), netip.MustParsePrefix("10.0.0.1/32")), time.Now()
+		otherClient, startedAt := workqueue.WithClient(t.Context(), func() netip.Prefix { return netip.MustParsePrefix("10.0.0.1/32") }), time.Now()
 		require.NoError(t, catalog.List(otherClient, lookup.ListQuery{Directory: "0000"}, func(lookup.ListEntry) error { return nil }))
 		if wait := time.Since(startedAt); wait > 2000*entryDuration {
 			t.Errorf("the short listing waited for %v, expected one slice of the long one", wait)
