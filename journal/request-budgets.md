@@ -61,6 +61,5 @@ The floods also logged 38,549 warnings, one for each listing whose connection ha
 - Behind a proxy that `trusted_proxies` does not name, all readers are one client.
 - A gateway asks the mirrors for the epoch or the membership once for each request that needs it, outside any queue.
 - A field of 1 MiB in a description still makes a page of up to 23 MB. It is rendered alone, and charged to the budget of responses.
-- The match of a search against the data sets has no deadline. Its time is charged afterwards.
 - Many addresses together can still use up a queue. Its requests then get 503, and the other kinds are not affected.
 - The slots of a share count elapsed time, not CPU time, so an overloaded machine grants less.

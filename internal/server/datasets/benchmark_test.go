@@ -89,7 +89,7 @@ func BenchmarkLargeArchive(b *testing.B) {
 			timeFirstRequests("after a restart", route)
 		}
 	}
-	f.site.searches = workqueue.New(workqueue.Config{SlotCount: 1})
+	f.site.searches = workqueue.New(workqueue.Config{SlotCount: 1, CoreShare: 1000})
 	for _, request := range [][2]string{
 		{"page", "/datasets/Projects/survey-5000"}, {"page-of-a-million-files", "/datasets/Projects/survey-0000"}, {"old-version", "/datasets/Projects/survey-0000?epoch=50"},
 		{"list", "/datasets"}, {"sitemap", "/sitemap.xml"}, {"absent-word", "salinity"}, {"author", "author7777"}, {"common-words", "word0 word1"}, {"digits", "987654"},

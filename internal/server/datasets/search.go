@@ -78,11 +78,12 @@ func (s *Site) buildSearch(ctx context.Context, current *page) error {
 		return err
 	}
 	var found search.DataSetMatches
+	allowance := slot.ComputeAllowance() / 2 // Half is for the data sets, and half for the paths.
 	if from == "" {
-		found = snapshot.FindDataSets(query, data.Directory)
+		found = snapshot.FindDataSets(query, data.Directory, time.Now().Add(min(maxSearchDuration, allowance)))
 	}
 	if data.Text != "" && skippedCount == 0 {
-		duration := min(maxSearchDuration, slot.ComputeAllowance()/time.Duration(search.CountWorkers()))
+		duration := min(maxSearchDuration, allowance/time.Duration(search.CountWorkers()))
 		data.Paths = snapshot.FindPaths(query, data.Directory, from, searchPageSize, time.Now().Add(duration))
 	}
 	slot.ExtraTime = data.Paths.ExtraTime
@@ -93,7 +94,10 @@ func (s *Site) buildSearch(ctx context.Context, current *page) error {
 	if found.UnreadCount > 0 {
 		current.Notices = append(current.Notices, fmt.Sprintf("These results are incomplete. Data sets whose text this server has not been able to read yet: %d.", found.UnreadCount))
 	}
-	if data.IsComplete = found.UnreadCount == 0 && current.IsConfirmed; !data.IsComplete && data.IsEmpty() {
+	if found.SkippedCount > 0 {
+		current.Notices = append(current.Notices, fmt.Sprintf("These results are incomplete. Data sets that this server had no time to search: %d.", found.SkippedCount))
+	}
+	if data.IsComplete = found.UnreadCount+found.SkippedCount == 0 && current.IsConfirmed; !data.IsComplete && data.IsEmpty() {
 		current.status = http.StatusServiceUnavailable
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
@@ -32,7 +33,7 @@ func (s *Site) buildSitemap(ctx context.Context, current *page) error {
 	if err := current.holdSlot(s.searches.Acquire(ctx)); err != nil {
 		return err
 	}
-	parts := formatSitemapParts(ownURL, snapshot.FindDataSets(search.Query{}, "").Matches)
+	parts := formatSitemapParts(ownURL, snapshot.FindDataSets(search.Query{}, "", time.Time{}).Matches)
 	root, entries := "urlset", parts[0]
 	switch number, _ := strconv.Atoi(current.query.Get("page")); {
 	case 1 <= number && number <= len(parts):

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -141,15 +142,22 @@ type DataSetMatches struct {
 	Matches []DataSetMatch
 	// UnreadCount is the number of data sets that may be missing, because a document of theirs has not been read.
 	UnreadCount int
+	// SkippedCount is the number of data sets that were not examined before the deadline.
+	SkippedCount int
 }
 
 // FindDataSets returns the data sets at or under directory that match query, which may be empty. It ignores the text of a blocked file.
-func (s *Snapshot) FindDataSets(query Query, directory string) (result DataSetMatches) {
+// deadline applies only to a query with words.
+func (s *Snapshot) FindDataSets(query Query, directory string, deadline time.Time) (result DataSetMatches) {
 	var laterMatches []DataSetMatch
 	var texts []string
 	prefix := manifest.FormatPrefix(directory)
 	for _, candidate := range s.dataSets {
 		if candidate.directory != directory && !strings.HasPrefix(candidate.directory, prefix) {
+			continue
+		}
+		if len(query.words) > 0 && time.Now().After(deadline) {
+			result.SkippedCount++
 			continue
 		}
 		match, isUnread := DataSetMatch{Directory: candidate.directory}, false

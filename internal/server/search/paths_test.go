@@ -117,3 +117,14 @@ func TestSearchStopsInsideABatchAtItsDeadline(t *testing.T) {
 		t.Errorf("searchedCount=%d of %d blocks with fileCount=%d, expected 1 with %d", searchedCount, len(blocks), len(files), expected)
 	}
 }
+
+func TestSearchCountsTheDataSetsBeyondItsDeadline(t *testing.T) {
+	snapshot := &Snapshot{dataSets: []dataSet{{directory: "ice", foldedPath: "ice/"}}}
+	query, err := ParseQuery("ice")
+	require.NoError(t, err)
+	for offset, expected := range map[time.Duration]int{time.Hour: 0, -time.Hour: 1} {
+		if actual := snapshot.FindDataSets(query, "", time.Now().Add(offset)); actual.SkippedCount != expected || len(actual.Matches) != 1-expected {
+			t.Errorf("FindDataSets with a deadline in %v = %+v, expected SkippedCount=%d", offset, actual, expected)
+		}
+	}
+}
