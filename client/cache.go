@@ -25,6 +25,7 @@ type Cache struct {
 }
 
 // NewCache returns a cache for c. With a directory, a goroutine erases retired files from it, and asks for the newest epoch every 5 minutes.
+// [Client.Close] then takes up to 2 s to finish that.
 func NewCache(c *Client, options CacheOptions) (*Cache, error) {
 	if size := options.SizeBytes; size != 0 && (size < blockcache.MinSizeBytes || size > blockcache.MaxSizeBytes || options.Directory == "") {
 		return nil, fmt.Errorf("%w: sizeBytes=%d must be from 16 MiB to 16 TiB, and requires a directory", ErrInvalidArgument, size)
@@ -32,6 +33,7 @@ func NewCache(c *Client, options CacheOptions) (*Cache, error) {
 	archive := cachedread.NewArchive(c.session, blockcache.New(blockcache.Config(options)))
 	if options.Directory != "" {
 		c.session.StartBackground(archive.EraseRetired)
+		c.session.RunBeforeClose(archive.FinishErasure)
 	}
 	return &Cache{c, archive, archive.NewReader()}, nil
 }

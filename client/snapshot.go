@@ -51,6 +51,9 @@ func (s *Snapshot) Stat(name string) (fs.FileInfo, error) { return s.files.Stat(
 // ReadDir implements [fs.ReadDirFS].
 func (s *Snapshot) ReadDir(name string) ([]fs.DirEntry, error) { return s.files.ReadDir(name) }
 
+// Glob implements [fs.GlobFS]. It fails if a directory or a path that it needs is unavailable or retired.
+func (s *Snapshot) Glob(pattern string) ([]string, error) { return s.files.Glob(pattern) }
+
 // ReadFile implements [fs.ReadFileFS].
 func (s *Snapshot) ReadFile(name string) ([]byte, error) { return s.files.ReadFile(name) }
 

@@ -279,3 +279,43 @@ func TestSnapshotShowsTheNearestTag(t *testing.T) {
 		}
 	}
 }
+
+func TestGlobFailsUnlessItCanProveItsResult(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 1)
+	files := map[string][]byte{"retired/a.csv": {1}, "reused/a.csv": {2}}
+	for index := range 1500 { // A snapshot starts with only the first pages of this manifest.
+		files[fmt.Sprintf("survey/%04d.csv", index)] = []byte{3}
+	}
+	mesh.Publish(files)
+	mesh.Source.Retire("withdrawn", "retired/a.csv", "reused/a.csv")
+	mesh.Publish(map[string][]byte{"reused": {4}})
+	snapshot, cold := openSnapshot(t, mesh, client.SnapshotOptions{}), openSnapshot(t, mesh, client.SnapshotOptions{})
+	for pattern, expected := range map[string]int{"*/*.csv": 1500, "absent/*": 0, "absent": 0} {
+		matches, err := fs.Glob(snapshot, pattern)
+		require.NoError(t, err)
+		require.Equal(t, pattern, len(matches), expected)
+	}
+	_, err := fs.Glob(snapshot, "retired/*")
+	require.ErrorIs(t, err, client.ErrRetired)
+	mesh.Servers[0].SetFault(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
+	_, err = fs.Glob(cold, "*/*.csv")
+	require.ErrorIs(t, err, client.ErrUnavailable)
+}
+
+func TestListedFilesOfAnUnconfirmedEpochAreMarked(t *testing.T) {
+	t.Parallel()
+	mesh := apitest.Start(t, 1)
+	mesh.Publish(map[string][]byte{"file": {1}})
+	mesh.Servers[0].IsIsolated.Store(true)
+	info, err := openSnapshot(t, mesh, client.SnapshotOptions{}).Stat("file")
+	require.NoError(t, err)
+	marks := []bool{info.Sys().(client.File).IsUnconfirmed}
+	for file, err := range openReader(t, mesh, client.Options{}).Walk(t.Context(), "", 0) {
+		require.NoError(t, err)
+		marks = append(marks, file.IsUnconfirmed)
+	}
+	if !slices.Equal(marks, []bool{true, true}) {
+		t.Errorf("the marks of Stat and Walk are %v, expected both", marks)
+	}
+}

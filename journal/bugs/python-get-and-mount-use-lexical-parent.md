@@ -16,7 +16,7 @@ Four suspicions of that tester about `fs.get` were right too:
 | Where the file system ignores case, `readme` replaced `README` | The download fails, as `get -r` does |
 
 The test of the second found a further loss. With a callback or `maxdepth`, `fs.get("survey", DIRECTORY, recursive=True)` wrote into DIRECTORY itself, over its files,
-since fsspec drops the name of a top-level directory. Every form now writes `DIRECTORY/survey`.
+since fsspec finds a parent by its slash, and so drops the name of a top-level path. A top-level file was misplaced too. fsspec now gets paths with a leading slash.
 
 **Tests.** Those of `test_local_files.py`, `TestSaveRefusesNamesThatTheFileSystemEquates` and `TestCancelledDownloadReplacesNoFile` failed without the fix. `TestPathFlagsLeaveALinkAsTheSystemDoes` covers the flags.
 

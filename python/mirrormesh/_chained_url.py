@@ -14,5 +14,7 @@ def get_chained_options(caller: FrameType, protocol: str, option_names: tuple[st
     arguments = caller.f_locals
     if "::" not in arguments.get("path", "") or "kwargs" not in arguments:
         return None
+    if "::" in arguments["path"].partition(f"{protocol}://")[2]:
+        raise ValueError(f'fsspec splits url={arguments["path"]!r} at "::"; pass such a path to fs.open or fs.cat')
     options = arguments["kwargs"]
     return {name: options[name] for name in option_names if name in options} | dict(options.get(protocol, {}))

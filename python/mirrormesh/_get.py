@@ -23,8 +23,12 @@ class _Planner:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._fs, name)
 
+    def expand_path(self, *args: Any, **kwargs: Any) -> list[str]:
+        """fsspec finds a parent by its slash. Without one, it would drop the name of a top-level path."""
+        return ["/" + path for path in self._fs.expand_path(*args, **kwargs)]
+
     def get_file(self, rpath: str, lpath: Any, **kwargs: Any) -> None:
-        self.pairs.append((rpath, lpath))
+        self.pairs.append((self._fs._strip_protocol(rpath), lpath))
 
 
 def plan_downloads(fs: AbstractFileSystem, rpath: Any, lpath: Any, **kwargs: Any) -> list[tuple[str, Any]]:

@@ -355,7 +355,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
                     response = self._send_request("save", rpath, destinations=[encoded])
                     finish_downloads(response, save_file, callback.relative_update)
                     return
-                if is_directory:  # fsspec would put the contents of a top-level directory directly into lpath.
+                if is_directory:
                     rpath, lpath = rpath.rstrip("/") + "/", target
                 elif self.isfile(rpath):
                     rpath, lpath = [rpath], [target]

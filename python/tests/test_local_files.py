@@ -8,7 +8,7 @@ from pathlib import Path
 from unittest import mock
 
 import fsspec
-from fixtures import publish_files, write_files
+from fixtures import publish_files, run_publisher_command, write_files
 
 CONTENTS = {"README": b"archive", "results.csv": b"1,2"}
 
@@ -56,6 +56,16 @@ class LocalFileTest(unittest.TestCase):
         self.fs.get("local", str(self.root), recursive=True, callback=fsspec.Callback())
         self.assertEqual((self.root / "README").read_bytes(), b"own")
         self.assertEqual((self.root / "local/README").read_bytes(), b"archive")
+
+    def test_get_saves_a_top_level_file_into_a_directory(self) -> None:
+        run_publisher_command("publish", __file__, "--as", "LICENSE", "--replace")
+        for source in ("LICENSE", "LICENS*"):
+            fsspec.filesystem("mirrormesh").get(source, f"{self.root}/{source}s/")
+            self.assertTrue((self.root / f"{source}s/LICENSE").is_file())
+
+    def test_url_whose_path_has_two_colons_is_refused(self) -> None:
+        with self.assertRaisesRegex(ValueError, "splits"):
+            fsspec.open_files(["mirrormesh://local/README", "mirrormesh://local/README::ABL1"])
 
     def test_unknown_storage_option_is_refused(self) -> None:
         with self.assertRaisesRegex(ValueError, "epochs"):

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -59,7 +60,24 @@ func matchPattern(pattern, name string, isDirectory bool) bool {
 	if !strings.Contains(glob, "/") {
 		name = path.Base(name)
 	}
-	return (isDirectory || !needsDirectory) && doublestar.MatchUnvalidated(strings.TrimPrefix(path.Clean(glob), "/"), name)
+	return (isDirectory || !needsDirectory) && doublestar.MatchUnvalidated(normalizeGlob(glob), name)
+}
+
+// classPattern matches an escaped character, or a character class.
+var classPattern = regexp.MustCompile(`(?s)\\.|\[(?:\\.|[^\]])*\]`)
+
+// normalizeGlob returns glob without a leading slash, and with negated classes that do not match a slash, as they would in doublestar.
+func normalizeGlob(glob string) string {
+	glob = strings.TrimPrefix(path.Clean(glob), "/")
+	if !strings.Contains(glob, "[!") && !strings.Contains(glob, "[^") {
+		return glob
+	}
+	return classPattern.ReplaceAllStringFunc(glob, func(match string) string {
+		if strings.HasPrefix(match, "[!") || strings.HasPrefix(match, "[^") {
+			return "[!/-/" + match[2:] // A single slash would form a range with a dash after it.
+		}
+		return match
+	})
 }
 
 // findVersionControl returns the version-control data to leave out that name is or is under, or "".

@@ -1,9 +1,6 @@
 package source
 
-import (
-	"path"
-	"strings"
-)
+import "strings"
 
 // globEscaper makes a path a glob that matches only itself.
 var globEscaper = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`)
@@ -17,7 +14,10 @@ func (f Filter) ListGlobs(prefix string) (globs []string) {
 		if !strings.Contains(relative, "/") {
 			glob += "**/"
 		}
-		glob += strings.TrimPrefix(path.Clean(relative), "/")
+		if relative = normalizeGlob(relative); strings.Trim(strings.ReplaceAll(relative, "**", ""), "/") == "" {
+			relative = "*" // "**" would also match the top of the tree, which is no entry.
+		}
+		glob += relative
 		if globs = append(globs, glob+"/**/*"); !needsDirectory {
 			globs = append(globs, glob)
 		}

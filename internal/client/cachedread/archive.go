@@ -128,6 +128,13 @@ func (a *Archive) EraseRetired(ctx context.Context) {
 	}
 }
 
+// FinishErasure completes the check that follows the first read, which a short process would otherwise always cancel.
+func (a *Archive) FinishErasure(ctx context.Context) {
+	if a.hasRead.Load() {
+		a.checkChanges(ctx) // It sends no request if EraseRetired has covered the epoch.
+	}
+}
+
 // checkChanges scans the changes since the last check by any process. After a failure the next check repeats them.
 func (a *Archive) checkChanges(ctx context.Context) {
 	epoch := a.Checkpoint().Header.Epoch

@@ -69,6 +69,7 @@ func ScanDirectory(ctx context.Context, c *session.Client, epoch model.Epoch, di
 			}
 			if lastName = child.Name; !child.IsDirectory() {
 				child.File = NewFile(entry)
+				child.File.IsUnconfirmed = epoch.IsUnconfirmed
 			}
 			return visit(child)
 		})

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"iter"
 	"path"
@@ -34,6 +35,7 @@ type sourceSet struct {
 func newSourceSet(files iter.Seq2[*model.SourceFile, error]) (sourceSet, error) {
 	set, previousPath := sourceSet{files: files}, ""
 	var stack manifest.FileStack
+	var digest uint64
 	for file, err := range files {
 		if err != nil {
 			return sourceSet{}, err
@@ -53,8 +55,33 @@ func newSourceSet(files iter.Seq2[*model.SourceFile, error]) (sourceSet, error) 
 			set.first = append(set.first, file)
 		}
 		set.fileCount, set.byteCount, previousPath = set.fileCount+1, set.byteCount+file.Size, file.Path
+		digest = extendDigest(digest, file)
 	}
+	set.files = requireSameFiles(files, digest)
 	return set, nil
+}
+
+var digestSeed = maphash.MakeSeed()
+
+// extendDigest adds the path and the size of file to the digest of the files before it.
+func extendDigest(digest uint64, file *model.SourceFile) uint64 {
+	return maphash.Comparable(digestSeed, [3]uint64{digest, maphash.String(digestSeed, file.Path), uint64(file.Size)})
+}
+
+// requireSameFiles ends each iteration of files with an error unless it has expectedDigest. A plan would delete the files that one omits.
+func requireSameFiles(files iter.Seq2[*model.SourceFile, error], expectedDigest uint64) iter.Seq2[*model.SourceFile, error] {
+	return func(yield func(*model.SourceFile, error) bool) {
+		var digest uint64
+		for file, err := range files {
+			if !yield(file, err) || err != nil {
+				return
+			}
+			digest = extendDigest(digest, file)
+		}
+		if digest != expectedDigest {
+			yield(nil, fmt.Errorf("%w: the iterator must yield the same paths and sizes each time", model.ErrInvalidArgument))
+		}
+	}
 }
 
 // sortSourceFiles returns copies of files in byte order of their paths.

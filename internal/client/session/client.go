@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -64,6 +65,8 @@ type Client struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 	closeMutex sync.Mutex
+	// closeTasks is guarded by closeMutex.
+	closeTasks []func(context.Context)
 }
 
 // New returns a client of the archive that file describes. It contacts no server.
@@ -118,6 +121,15 @@ func New(file *trustfile.File, options model.Options) (*Client, error) {
 // Close implements client.Client.Close.
 func (c *Client) Close() error {
 	c.closeMutex.Lock()
+	tasks := c.closeTasks
+	c.closeTasks = nil
+	c.closeMutex.Unlock()
+	ctx, cancel := context.WithTimeout(c.Lifetime, closeTimeout)
+	defer cancel()
+	for _, task := range tasks {
+		task(ctx)
+	}
+	c.closeMutex.Lock()
 	c.cancel()
 	c.closeMutex.Unlock()
 	c.background.Wait()
@@ -130,6 +142,16 @@ func (c *Client) Close() error {
 		distances = scheduler.Distances()
 	})
 	return c.Epochs.save(distances)
+}
+
+// closeTimeout bounds all tasks of RunBeforeClose together.
+const closeTimeout = 2 * time.Second
+
+// RunBeforeClose makes Close call task while c still sends requests.
+func (c *Client) RunBeforeClose(task func(context.Context)) {
+	c.closeMutex.Lock()
+	defer c.closeMutex.Unlock()
+	c.closeTasks = append(c.closeTasks, task)
 }
 
 // StartBackground runs task in a goroutine that Close cancels and waits for.

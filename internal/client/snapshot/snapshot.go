@@ -144,7 +144,7 @@ func (s Snapshot) ReadDir(name string) (entries []fs.DirEntry, _ error) {
 			return true
 		})
 	}
-	if errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrUnconfirmed) {
+	if isMiss(err) || errors.Is(err, model.ErrUnconfirmed) { // A file may have taken the path of a retired directory.
 		if _, err = s.describePath(name); err == nil {
 			err = syscall.ENOTDIR
 		}
@@ -179,6 +179,7 @@ func (s Snapshot) describePath(name string) (*fileInfo, error) {
 	if s.Epoch.IsUnconfirmed && isMiss(err) {
 		err = confirmMiss(s, archivePath, err)
 	}
+	file.IsUnconfirmed = s.Epoch.IsUnconfirmed && file.Path != ""
 	return &fileInfo{path.Base(name), file}, err
 }
 
