@@ -64,14 +64,14 @@ func (c *collector) isPastRetention(record ledger.ObjectRecord) (bool, error) {
 	if state.FindPurgeEpoch(record) != 0 {
 		return true, nil
 	}
-	if record.IsLive() || !c.hasRetentionElapsed(state, time.Unix(record.RetiredUnix, 0)) {
+	if record.IsLive() || !c.hasRetentionElapsed(state, time.Unix(record.RetiredUnix, 0), record.RetiredEpoch) {
 		return false, nil
 	}
 	if isRestorable, err := c.config.Ledger.IsRestorable(record); err != nil || isRestorable {
 		return false, err
 	}
 	start, err := c.config.Ledger.FindRetentionStart(record)
-	return err == nil && c.hasRetentionElapsed(state, start), err
+	return err == nil && c.hasRetentionElapsed(state, start, record.RetiredEpoch), err
 }
 
 // remove deletes the unpinned objects among ids for which isUnused is true.

@@ -8,6 +8,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 )
 
+// retentionEpochDivisor lets an archive that has a quorum for a quarter of the time delete without delay.
+const retentionEpochDivisor = 4
+
 // deletionRequest describes an object for which its caller has found no further use.
 type deletionRequest struct {
 	// isLive means that the archive has the object, and other servers hold it.
@@ -57,12 +60,16 @@ func (e *environment) hasAbandonedLedger() bool {
 // it signed a receipt and missed the certificate, or only its data directory was restored.
 func (e *environment) hasRetentionElapsedSinceRecovery(state *ledger.State) bool {
 	first, err := e.config.Ledger.Certificate(membership.GetGeneration(state.Header.Epoch) * membership.EpochsPerGeneration)
-	return err == nil && e.hasRetentionElapsed(state, first.Header.Time())
+	return err == nil && e.hasRetentionElapsed(state, first.Header.Time(), first.Header.Epoch)
 }
 
 // hasRetentionElapsed needs both the certified time and the local clock to have passed the period, so neither alone causes a deletion.
-func (e *environment) hasRetentionElapsed(state *ledger.State, start time.Time) bool {
-	return min(state.Header.Time().Sub(start), time.Since(start)) > state.Members.ResolvePolicy(e.config.Policy).RetentionPeriod
+// A sole voter has one clock for both, so a part of the period's idle epochs must have been certified too.
+func (e *environment) hasRetentionElapsed(state *ledger.State, start time.Time, startEpoch uint64) bool {
+	policy, epoch := state.Members.ResolvePolicy(e.config.Policy), state.Header.Epoch
+	epochCount := min(epoch-min(epoch, startEpoch), epoch%membership.EpochsPerGeneration)
+	return min(state.Header.Time().Sub(start), time.Since(start)) > policy.RetentionPeriod &&
+		epochCount >= uint64(policy.RetentionPeriod/policy.EpochInterval/retentionEpochDivisor)
 }
 
 // MayServeToMerge reports whether a merge may read the stored bytes of id, which the ledger has as retired:

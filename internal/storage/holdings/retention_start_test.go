@@ -15,7 +15,9 @@ import (
 )
 
 func TestRetentionOfARestorableVersionStartsWhenItsPathIsRetired(t *testing.T) {
-	h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = 24 * time.Hour })
+	h := newHarness(t, func(policy *membership.Policy) {
+		policy.RetentionPeriod, policy.EpochInterval = 24*time.Hour, 24*time.Hour
+	})
 	h.archive = membershiptest.NewCustom(1, 1, h.config.Policy, func(founding *membership.Founding) { founding.Format = 1 })
 	h.ledger = ledgertest.Open(t, h.archive)
 	h.config.ArchiveID, h.config.Ledger = h.archive.ID, h.ledger

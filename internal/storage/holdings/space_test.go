@@ -69,12 +69,35 @@ func TestRetiredBytesStayUntilAPurge(t *testing.T) {
 	})
 }
 
+// certifyIdleEpochs certifies as many epochs as one retention period has. They keep the time of the last header.
+func (h *harness) certifyIdleEpochs() {
+	h.ledger.SkipTo(h.ledger.Current().Header.Epoch + uint64(h.config.Policy.RetentionPeriod/h.config.Policy.EpochInterval))
+}
+
+// The only voter's clock was behind at the retirement, or is ahead now.
+func TestClocksAloneDeleteNoRetiredObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = time.Second }).start()
+		retired := h.publish(1, 100)[0]
+		h.expirePins()
+		h.ledger.Retire("test", retired.ID.String())
+		time.Sleep(2100 * time.Millisecond)
+		h.ledger.Advance()
+		require.NoError(t, h.Scrub(t.Context()))
+		require.Equal(t, "stored after one epoch", h.isStored(retired), true)
+		h.certifyIdleEpochs()
+		require.NoError(t, h.Scrub(t.Context()))
+		require.Equal(t, "stored after the epochs of a period", h.isStored(retired), false)
+	})
+}
+
 func TestRetentionIsMeasuredInCertifiedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = time.Second }).start()
 		objects := h.publish(2, 100)
 		h.expirePins()
 		h.ledger.Retire("test", objects[0].ID.String())
+		h.certifyIdleEpochs()
 		time.Sleep(2100 * time.Millisecond)
 		require.ErrorIs(t, h.Scrub(t.Context()), nil)
 		require.Equal(t, "stored without a later epoch", h.isStored(objects[0]), true)

@@ -48,17 +48,21 @@ func (v *view) countBetterRankedHolders(shard uint32, isHolder func(*audit.Serve
 		if server == v.self {
 			break
 		}
-		if server.State == audit.Verified && !server.Draining && !v.isInLaterGeneration(server) && isHolder(server) {
+		if server.State == audit.Verified && !server.Draining && !v.hasUnknownEpochs(server, shard) && isHolder(server) {
 			copies.add(server)
 		}
 	}
 	return copies
 }
 
-// isInLaterGeneration reports whether server has followed a recovery that this one has not. The epoch of its inventory
-// is then above those of this server's lost files, which it does not cover.
-func (v *view) isInLaterGeneration(server *audit.ServerStatus) bool {
-	return v.self != nil && membership.GetGeneration(server.Audited.Epoch) > membership.GetGeneration(v.self.Epoch)
+// hasUnknownEpochs reports whether the inventory of server may seem to cover files of shard only because this server lacks
+// its epochs. One of a later generation is above the epochs of all lost files, and a commit moves staged files into a later gap.
+func (v *view) hasUnknownEpochs(server *audit.ServerStatus, shard uint32) bool {
+	if v.self == nil {
+		return false
+	}
+	return membership.GetGeneration(server.Audited.Epoch) > membership.GetGeneration(v.self.Epoch) ||
+		min(server.Claimed.Epoch, server.Audited.FindGap(shard).Last) > v.self.Epoch
 }
 
 // Checker decides from one snapshot whether a server's copies of single files are needed.
@@ -134,7 +138,7 @@ func (c *Checker) ListLeaseGrantors(shard uint32, epoch uint64) (grantors []sign
 	holders := holderSet{view: v}
 	for _, index := range v.table.RankFirst(shard, v.policy.RankedHolderCount) {
 		server := v.servers[index]
-		isHolder := server != v.self && server.State == audit.Verified && !server.Draining && !v.isInLaterGeneration(server) && v.holdsThrough(&server.Audited, shard, epoch)
+		isHolder := server != v.self && server.State == audit.Verified && !server.Draining && !v.hasUnknownEpochs(server, shard) && v.holdsThrough(&server.Audited, shard, epoch)
 		if isHolder && hasOwnCopy(server, shard) && c.isCurrent(server) && holders.add(server) {
 			if grantors = append(grantors, server.Key); len(grantors) == v.getDisplacementThreshold() {
 				return grantors
@@ -173,7 +177,7 @@ func (c *Checker) IsHeldElsewhere(id content.ID, addedEpoch uint64) bool {
 		if server == v.self || server.Draining {
 			continue
 		}
-		isHolder := !v.isInLaterGeneration(server) && server.Audited.Covers(id, addedEpoch, v.policy.ShardBits)
+		isHolder := !v.hasUnknownEpochs(server, shard) && server.Audited.Covers(id, addedEpoch, v.policy.ShardBits)
 		cannotFetch := server.Full && c.isCurrent(server) && !server.Claimed.Covers(id, addedEpoch, v.policy.ShardBits)
 		if isHolder || (v.isAvailable(server, shard) && !cannotFetch) {
 			available.holders.add(server)
