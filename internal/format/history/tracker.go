@@ -1,12 +1,19 @@
 package history
 
 import (
+	"slices"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
 )
+
+// maxClockStepMilli is the step back of the clock that the log waits out.
+const maxClockStepMilli = 60_000
 
 // Observation is a server's view of the mesh at one time.
 type Observation struct {
 	UnixMilli int64
+	// CertifiedMilli is the time of the newest epoch: a second clock, for the rules that change or delete events.
+	CertifiedMilli int64
 	// IsIsolated means that the server hears from fewer than half of the operators.
 	IsIsolated bool
 	Servers    []report.Server
@@ -49,6 +56,19 @@ func (t *Tracker) Replay(event Event) {
 	default:
 		t.hasSeenServers = t.hasSeenServers || topics[event.Kind] == topicServer
 	}
+}
+
+// Rewind moves the events after current back to its time, if a clock that was ahead has dated them, and reports that.
+// They would otherwise hide every new event until their time. A clock that is behind the newest epoch is the wrong one.
+func (t *Tracker) Rewind(current Observation) bool {
+	if t.UntilMilli <= current.UnixMilli+maxClockStepMilli || current.UnixMilli < current.CertifiedMilli {
+		return false
+	}
+	t.UntilMilli, t.Events = current.UnixMilli, slices.Clone(t.Events)
+	for index := range t.Events {
+		t.Events[index].UnixMilli = min(t.Events[index].UnixMilli, t.UntilMilli)
+	}
+	return true
 }
 
 // Observe appends the events by which current differs from the log, and returns them. After a step back of the clock they have the time UntilMilli.

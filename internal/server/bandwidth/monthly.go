@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,9 +16,10 @@ import (
 )
 
 const (
-	saveInterval = 10 * time.Second
-	usageVersion = 1
-	monthLayout  = "2006-01"
+	saveInterval       = 10 * time.Second
+	usageVersion       = 1
+	monthLayout        = "2006-01"
+	maxOtherMonthCount = 4
 	// reservedMonthDivisor gives the last part of the cap, which only repair and saves may use.
 	reservedMonthDivisor = 10
 )
@@ -25,6 +28,25 @@ type usage struct {
 	Version   int    `json:"version"`
 	Month     string `json:"month"`
 	ByteCount int64  `json:"byte_count"`
+	// OtherMonths has the counts of other months, to which a wrong clock returns once it is corrected. It is never modified.
+	OtherMonths map[string]int64 `json:"other_months,omitempty"`
+}
+
+// moveTo returns the usage of month. Past maxOtherMonthCount it forgets the earliest other month, but not that of u.
+func (u usage) moveTo(month string) usage {
+	counts := map[string]int64{}
+	maps.Copy(counts, u.OtherMonths)
+	if u.ByteCount > 0 {
+		counts[u.Month] = u.ByteCount
+	}
+	byteCount := max(0, counts[month])
+	delete(counts, month)
+	for _, other := range slices.Sorted(maps.Keys(counts)) {
+		if len(counts) > maxOtherMonthCount && other != u.Month {
+			delete(counts, other)
+		}
+	}
+	return usage{Version: usageVersion, Month: month, ByteCount: byteCount, OtherMonths: counts}
 }
 
 // monthlyCap counts the file bytes of a calendar month. The count survives a restart; a crash
@@ -53,9 +75,11 @@ func newMonthlyCap(config Config, readFile func(string) ([]byte, error)) *monthl
 func (m *monthlyCap) loadLocked() {
 	saved, err := m.readUsage()
 	m.isLoadPending = err != nil && durable.ClassifyReadError(err) == durable.ReadPostponed
-	if err == nil && saved.Month == m.usage.Month {
-		m.usage.ByteCount += min(saved.ByteCount, math.MaxInt64-m.usage.ByteCount)
-	} else if err != nil && !m.isLoadPending && !errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		saved = saved.moveTo(m.usage.Month)
+		saved.ByteCount += min(m.usage.ByteCount, math.MaxInt64-saved.ByteCount)
+		m.usage = saved
+	} else if !m.isLoadPending && !errors.Is(err, fs.ErrNotExist) {
 		m.config.Logger.Warn("the monthly bandwidth count starts at 0", "file", m.config.UsageFile, "error", err)
 	}
 }
@@ -134,7 +158,7 @@ func (m *monthlyCap) readUsedBytes() int64 {
 
 func (m *monthlyCap) startMonthLocked() {
 	if month := time.Now().UTC().Format(monthLayout); month != m.usage.Month {
-		m.usage = usage{Version: usageVersion, Month: month}
+		m.usage = m.usage.moveTo(month)
 	}
 	if m.isLoadPending {
 		m.loadLocked()

@@ -100,9 +100,12 @@ func (r *Recorder) recordSample() error {
 	if err != nil {
 		return err
 	}
+	if r.tracker.Rewind(observation) {
+		r.writer = appendlog.Writer{Path: r.config.Path} // It replaces the file.
+	}
 	added := r.tracker.Observe(observation)
 	if len(r.tracker.Events) > r.trimmedCount+r.trimmedCount/8 {
-		r.tracker.Events = history.Trim(r.tracker.Events, time.UnixMilli(observation.UnixMilli).AddDate(0, 0, -history.RetentionDays).UnixMilli())
+		r.tracker.Events = history.Trim(r.tracker.Events, time.UnixMilli(min(observation.UnixMilli, observation.CertifiedMilli)).AddDate(0, 0, -history.RetentionDays).UnixMilli())
 		r.trimmedCount = len(r.tracker.Events)
 	}
 	r.mutex.Lock()

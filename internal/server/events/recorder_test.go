@@ -63,3 +63,25 @@ func TestLogOutlastsAFailingDiskAndARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestWrongClockNeitherHidesNorErasesEvents(t *testing.T) {
+	start, path := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), filepath.Join(t.TempDir(), "events.jsonl")
+	// restartAt records one sample with the newest epoch at start.
+	restartAt := func(now time.Time) history.Log {
+		recorder := NewRecorder(RecorderConfig{Path: path, OnEvent: func(report.Event) {}, Observe: func() (history.Observation, error) {
+			return history.Observation{UnixMilli: now.UnixMilli(), CertifiedMilli: start.UnixMilli()}, nil
+		}})
+		require.NoError(t, recorder.recordSample())
+		log, err := recorder.getLog()
+		require.NoError(t, err)
+		return log
+	}
+	restartAt(start)
+	for index, wrongTime := range []time.Time{start.AddDate(3, 0, 0), start.AddDate(-3, 0, 0)} {
+		restartAt(wrongTime)
+		now := start.Add(time.Duration(index+1) * time.Hour)
+		log := restartAt(now)
+		require.Equal(t, "events", len(log.Events), 1+4*(index+1))
+		require.Equal(t, "times of the first and the last event", [2]int64{log.StartMilli, log.Events[len(log.Events)-1].UnixMilli}, [2]int64{start.UnixMilli(), now.UnixMilli()})
+	}
+}

@@ -41,8 +41,9 @@ func buildEventLog(n *node, s *Services, buildStatus func() (protocol.StatusRepo
 			snapshot := s.Auditor.Snapshot()
 			status, err := buildStatus()
 			return history.Observation{
-				UnixMilli: s.Gossip.Now().UnixMilli(), IsIsolated: repairer.IsIsolated(snapshot, &s.policy),
-				Servers: audit.DescribeServers(snapshot, snapshot.Servers...), Consensus: status.Consensus, Repair: status.Repair,
+				UnixMilli: s.Gossip.Now().UnixMilli(), CertifiedMilli: s.Ledger.Current().Header.Time().UnixMilli(),
+				IsIsolated: repairer.IsIsolated(snapshot, &s.policy),
+				Servers:    audit.DescribeServers(snapshot, snapshot.Servers...), Consensus: status.Consensus, Repair: status.Repair,
 			}, err
 		},
 	})
