@@ -17,4 +17,4 @@ For other names, each batch asks one server where the archive has its hashes, be
 
 **Test.** `TestPublishRefusesRetiredBytesUnlessAllowed`. Two tests and the history recorder publish retired bytes on purpose, and now pass the option.
 
-**Cost.** One more request for each 256 new files, and proofs for those whose bytes the archive has. After `retire --old-versions`, a return to such bytes needs the flag too.
+**Cost.** One more request for each 256 new files, and proofs for those whose bytes the archive has. After `retire --old-versions`, a return to such bytes needs the flag too, and so does one to a version that a replacement in format 1 has retired.

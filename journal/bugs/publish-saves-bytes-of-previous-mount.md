@@ -8,6 +8,6 @@
 The key has the volume ID, since two ext4 images can agree in everything else. In an overlay a file needs a birth time, which images lack: distrusting overlays would make every container read every file.
 `get` and `verify` now apply the rule of `publish` too, and store no hash of a file that is open for writing. A cache file of another user is not used.
 
-**Tests.** `TestEntryIsNoProofOnAFUSEMount`, `TestFileThatIsOpenForWritingIsNotStored` and `TestCacheOfAnotherUserIsNotUsed` failed without the fix. `TestEntryOfAnotherVolumeIsAMiss` covers the volume ID. The rules for macOS and Windows were only compiled.
+**Tests.** `TestEntryIsNoProofOnAFUSEMount`, `TestFileThatIsOpenForWritingIsNotStored` and `TestCacheOfAnotherUserIsNotUsed` failed without the fix. `TestEntryOfAnotherVolumeIsAMiss` covers the volume ID. Two SquashFS images, an overlay over each, and two ext4 images gave the earlier bytes before the fix, and the right ones after it, in one run each. The rules for macOS and Windows were only compiled.
 
 **Cost.** On FUSE, SMB and FAT an unchanged `get -r` reads every file once, and `publish` twice. The key has changed, so the first run after the upgrade reads every file. Decay of the medium still changes no metadata, and only `verify` and `--rehash` find it.
