@@ -30,6 +30,8 @@ const (
 	minConnectionCount, maxConnectionCount       = 2, 32
 	// wholeWindow is the sum of the shares that the running tasks of a fetch may have.
 	wholeWindow = 1 << 20
+	// maxTaskCount is divided among the running fetches. More requests would only wait at their sources until they time out.
+	maxTaskCount = 128
 	// maxPieceCount bounds the buffers of all fetches. Without one, a large object is read from a single connection.
 	maxPieceCount     = 64
 	receiveBufferSize = 64 << 10
@@ -48,8 +50,8 @@ type Fetcher struct {
 	Inbound *inbound.Limiter
 
 	// ReceivedBytes is the total of all fetches.
-	ReceivedBytes atomic.Int64
-	pieceCount    atomic.Int64
+	ReceivedBytes          atomic.Int64
+	pieceCount, fetchCount atomic.Int64
 }
 
 // GetCapacity returns the bytes per second that this server can receive. It is infinite without a cap or a certified link.
@@ -135,18 +137,23 @@ func (f *Fetcher) Fetch(ctx context.Context, upload *holdings.Upload, offer prot
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	f.fetchCount.Add(1)
+	defer f.fetchCount.Add(-1)
 	state := &fetch{Fetcher: f, upload: upload, objects: offer.Objects, progress: progress}
 	state.enqueueObjects(state.initializeSources(offer.Sources))
-	outcomes, usedShare := make(chan outcome), int64(0)
+	outcomes, usedShare, taskCount := make(chan outcome), int64(0), int64(0)
+	hasRoom := func(next task) bool {
+		return usedShare+next.computeShare() <= wholeWindow && taskCount < max(1, maxTaskCount/f.fetchCount.Load())
+	}
 	progressTime, progressBytes := time.Now(), int64(0)
 	for len(state.queue) > 0 || usedShare > 0 {
-		for ; len(state.queue) > 0 && usedShare+state.queue[0].computeShare() <= wholeWindow; state.queue = state.queue[1:] {
+		for ; len(state.queue) > 0 && hasRoom(state.queue[0]); state.queue = state.queue[1:] {
 			next := state.queue[0]
-			usedShare += next.computeShare()
+			usedShare, taskCount = usedShare+next.computeShare(), taskCount+1
 			tasks.Go(func() { outcomes <- state.runTask(ctx, next) })
 		}
 		ended := <-outcomes
-		usedShare -= ended.computeShare()
+		usedShare, taskCount = usedShare-ended.computeShare(), taskCount-1
 		if byteCount := progress.ReceivedBytes.Load(); byteCount > progressBytes || len(ended.indexes) == 0 {
 			progressTime, progressBytes = time.Now(), byteCount
 		}
@@ -192,9 +199,16 @@ func resolveAddress(f *Fetcher, source *peer) bool {
 }
 
 // enqueueObjects keeps the queue in the order of the offer, in which the objects arrive at their sources.
-// A source without an address is asked after the others.
+// A source without an address is asked after the others. The objects of a failed task join those that wait
+// for the same sources, or each round of timeouts would multiply the requests.
 func (f *fetch) enqueueObjects(indexes []uint32) {
+	if len(indexes) == 0 {
+		return
+	}
 	openTasks := map[*peer]int{}
+	for position, queued := range f.queue {
+		openTasks[queued.source] = position
+	}
 	for _, index := range indexes {
 		skippedCount := slices.IndexFunc(f.sources[index], func(source *peer) bool { return resolveAddress(f.Fetcher, source) })
 		if skippedCount < 0 {
@@ -208,7 +222,8 @@ func (f *fetch) enqueueObjects(indexes []uint32) {
 			position, f.queue = len(f.queue), append(f.queue, task{source: source})
 			openTasks[source] = position
 		}
-		f.queue[position].indexes = append(f.queue[position].indexes, index)
+		insertionIndex, _ := slices.BinarySearch(f.queue[position].indexes, index)
+		f.queue[position].indexes = slices.Insert(f.queue[position].indexes, insertionIndex, index)
 		f.queue[position].byteCount += size
 	}
 	slices.SortFunc(f.queue, func(left, right task) int { return int(left.indexes[0]) - int(right.indexes[0]) })
