@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 
@@ -18,6 +19,9 @@ import (
 
 // maxPurgedPathBytes bounds the paths of one purge, so that it fits a change set and a change file.
 const maxPurgedPathBytes = 2 << 20
+
+// purgePartCount is the number of versions whose contents are located together.
+const purgePartCount = 4096
 
 var errAlreadyPurged = errors.New("every retired version is already purged")
 
@@ -153,35 +157,75 @@ func (c changeContext) loadRestorableVersions(afterEpoch uint64) (map[client.Has
 // addReference adds the retired versions of reference whose content no readable or restorable version has, and warns of
 // the others. It fails if that leaves none, and some bytes are kept.
 func (d *purgeDraft) addReference(reference string) error {
-	retired, kept, err := d.listVersions(reference)
+	var findings purgeFindings
+	// Purged versions rarely need another purge, so only the last of the commands for a large directory locates them.
+	err := d.addSelectedVersions(reference, false, &findings)
+	if err == nil && findings.hasPurged && !d.isFull {
+		err = d.addSelectedVersions(reference, true, &findings)
+	}
 	if err != nil {
 		return err
 	}
+	return d.reportKeptVersions(fmt.Sprintf("%q", reference), findings.kept, findings.hasPurgeable || d.isFull)
+}
+
+// purgeFindings describes the versions of one reference that have been examined.
+type purgeFindings struct {
+	kept                    []client.File
+	hasPurgeable, hasPurged bool
+}
+
+// addSelectedVersions examines the retired versions of reference that are purged or not, as isPurged says, until the change is full.
+func (d *purgeDraft) addSelectedVersions(reference string, isPurged bool, findings *purgeFindings) error {
+	var part []client.File
+	notFoundErr := fmt.Errorf("path %q: %w", reference, client.ErrNotFound)
+	for version, err := range d.listVersions(reference) {
+		switch notFoundErr = nil; {
+		case err != nil || d.isFull:
+			return err
+		case version.RetiredEpoch == 0 && !isPurged:
+			findings.kept = append(findings.kept, version.File)
+		case version.RetiredEpoch == 0 || version.Size == 0:
+		case d.isPurged(version.File) != isPurged:
+			findings.hasPurged = true
+		default:
+			part = append(part, version.File)
+		}
+		if len(part) == purgePartCount {
+			if err := d.addRetiredVersions(reference, part, findings); err != nil {
+				return err
+			}
+			part = part[:0]
+		}
+	}
+	return cmp.Or(notFoundErr, d.addRetiredVersions(reference, part, findings))
+}
+
+func (d *purgeDraft) addRetiredVersions(reference string, retired []client.File, findings *purgeFindings) error {
 	located, err := d.archive.LocateContents(d.command.Context(), retired)
 	if err != nil {
 		return err
 	}
-	hasPurgeable := false
 	// Format 1 cannot retire a restorable version, so its hash purges it.
 	keepsRestorable := d.members.HasFormat(2) || !isHashReference(reference)
 	for index, file := range retired {
 		restorable, isRestorable := d.restorable[file.BLAKE3]
 		switch newest := located[index]; {
 		case newest.RetiredEpoch == 0:
-			kept = append(kept, newest)
+			findings.kept = append(findings.kept, newest)
 		case isRestorable && keepsRestorable && !d.isPurged(newest):
-			kept = append(kept, restorable)
+			findings.kept = append(findings.kept, restorable)
 		case !d.isPurged(file):
-			hasPurgeable = true
+			findings.hasPurgeable = true
 			d.addVersions(file, newest) // A lookup by hash then proves the purge.
 		case !d.isPurged(newest): // The bytes were published again after their purge.
-			hasPurgeable = true
+			findings.hasPurgeable = true
 			d.addVersions(newest)
 		default:
 			d.repeated[newest.BLAKE3] = newest
 		}
 	}
-	return d.reportKeptVersions(fmt.Sprintf("%q", reference), kept, hasPurgeable)
+	return nil
 }
 
 // reportKeptVersions names the versions that keep the bytes of subject: in a warning if hasPurgeable is set, and otherwise in an error.
@@ -246,29 +290,16 @@ func (d *purgeDraft) isPurged(file client.File) bool {
 	return d.members.FindPurgeEpoch(file.BLAKE3, file.RetiredEpoch, file.PurgedEpoch) != 0
 }
 
-// listVersions returns the versions of reference, without the retired ones that are empty.
-func (d *purgeDraft) listVersions(reference string) (retired, readable []client.File, _ error) {
+// listVersions returns the versions of reference.
+func (d *purgeDraft) listVersions(reference string) iter.Seq2[client.Version, error] {
 	ctx := d.command.Context()
-	versions := d.archive.Versions(ctx, unescapePath(reference), true)
-	if isHashReference(reference) || reference == "" {
-		versions = func(yield func(client.Version, error) bool) {
-			file, err := resolveRetiredOrReadable(ctx, d.archive, reference)
-			yield(client.Version{File: file}, err)
-		}
+	if !isHashReference(reference) && reference != "" {
+		return d.archive.Versions(ctx, unescapePath(reference), true)
 	}
-	notFoundErr := fmt.Errorf("path %q: %w", reference, client.ErrNotFound)
-	for version, err := range versions {
-		switch {
-		case err != nil:
-			return nil, nil, err
-		case version.RetiredEpoch == 0:
-			readable = append(readable, version.File)
-		case version.Size > 0:
-			retired = append(retired, version.File)
-		}
-		notFoundErr = nil
+	return func(yield func(client.Version, error) bool) {
+		file, err := resolveRetiredOrReadable(ctx, d.archive, reference)
+		yield(client.Version{File: file}, err)
 	}
-	return retired, readable, notFoundErr
 }
 
 func resolveRetiredOrReadable(ctx context.Context, archive *client.Client, reference string) (client.File, error) {
