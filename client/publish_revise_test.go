@@ -106,6 +106,28 @@ func TestRevisedPreconditionStillFindsARelatedChange(t *testing.T) {
 	}
 }
 
+func TestOneServerCannotClaimThatTheWorkBudgetIsExceeded(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	isSubmitted, liarIndex := map[signing.Hash]bool{}, -1
+	_, _, publisher := startWritableMesh(t, func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isSubmitted[change.Files.HashPublication()] = true; liarIndex >= 0 && (serverIndex != liarIndex || len(isSubmitted) > 1) {
+			return certifyChange(mesh, serverIndex, change)
+		}
+		liarIndex = serverIndex
+		publishPaths(mesh, []string{"table/a.log"})
+		return protocol.ChangeResult{Rejection: &changeset.Rejection{Code: changeset.CodeInvalid, Path: "table/a.log"}}
+	})
+	_, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table/a", storedText)}, client.PublishOptions{Directory: "table", ExcludedPatterns: []string{"**/*.log"}})
+	mutex.Lock()
+	defer mutex.Unlock()
+	if err != nil || len(isSubmitted) != 1 {
+		t.Errorf("Publish = %v with publicationCount=%d, expected 1", err, len(isSubmitted))
+	}
+}
+
 // The writer stands for one of many paths, by choosing a false positive of each publication's filter.
 func TestWriterBetweenUnchangedFilesCostsOneAttempt(t *testing.T) {
 	t.Parallel()

@@ -16,4 +16,6 @@ The busiest gaps are left out until the ranges fill their 10 KiB.
 
 A publication whose operations left its filter too little room is now staged. That concerns only commands with over 2 MiB of operations and over 16,384 unchanged paths.
 
+My first version took one server's word that the budget was exceeded, once the path that it named had changed. A lying server could then have made a command revise for as long as anyone wrote anything. It now takes three.
+
 `revert` still plans again, since its source derives from the manifest. [uploads.md](../docs/design/uploads.md#fences) lists the writers that can still starve a command.

@@ -87,10 +87,16 @@ func (p *Publisher) submitPublication(ctx context.Context, pending *draft, recei
 	}
 	files := changeset.SignPublication(p.key, c.ArchiveID, epoch, pending.body)
 	files.Receipts = receipts
-	return submitChange(ctx, c, changeset.Change{Files: files}, submitOptions{
+	verifier := &publicationVerifier{client: c, key: p.key, draft: pending, hash: files.HashPublication(), files: files}
+	err := submitChange(ctx, c, changeset.Change{Files: files}, submitOptions{
 		timeout: p.Timeout + pending.extraTimeout, link: &p.uplink, routing: &p.routing, endsStage: pending.extraTimeout > 0, retryCount: &pending.retryCount,
-		verifier: &publicationVerifier{client: c, key: p.key, draft: pending, hash: files.HashPublication(), files: files},
+		verifier: verifier,
 	})
+	// Exclusions that exceed the work budget are invalid at a changed path. That has no proof, so several servers have confirmed it.
+	if rejection, ok := errors.AsType[*changeset.Rejection](err); ok && rejection.Code == changeset.CodeInvalid && pending.body.Precondition != nil {
+		return cmp.Or(verifier.proveViolation(ctx, rejection.Path), err)
+	}
+	return err
 }
 
 // findCertifiedEpoch describes the epoch that certified pending. Only its Number is set if no server supplies its certificate
@@ -150,11 +156,6 @@ func (v *publicationVerifier) proveRejection(ctx context.Context, change changes
 		if precondition := v.draft.body.Precondition; err == nil && precondition != nil && precondition.CoversPath(rejection.Path) {
 			err = v.proveViolation(ctx, rejection.Path)
 		}
-	case changeset.CodeInvalid: // With a changed path, the exclusions have exceeded the work budget there.
-		if precondition := v.draft.body.Precondition; precondition != nil && len(precondition.Exclusions) > 0 {
-			err = v.proveViolation(ctx, rejection.Path)
-		}
-		return err != nil, err
 	default:
 		return false, nil
 	}
