@@ -33,11 +33,11 @@ func (f publishFlags) parseSourceArgument(command *cobra.Command, arguments []st
 	switch {
 	case path != "":
 	case f.isImport(arguments[0]):
-		path, unusedFlags = arguments[0], []string{"checksums", "bag", "skip-special"}
+		path, unusedFlags = arguments[0], []string{"checksums", "bag"}
 	case strings.HasPrefix(arguments[0], "http://") || strings.HasPrefix(arguments[0], "https://"):
 		return "", newUsageError("SOURCE is a URL; put it in a file, and pass --urls FILE")
 	default:
-		path, unusedFlags = arguments[0], []string{"no-sign-request", "temporary-space"}
+		path, unusedFlags = arguments[0], []string{"no-sign-request", "temporary-space", "allow-type-mismatch"}
 	}
 	if index := slices.IndexFunc(unusedFlags, command.Flags().Changed); index >= 0 {
 		return "", newUsageError("--%s has no effect on the source %q", unusedFlags[index], path)
@@ -50,7 +50,7 @@ func (f publishFlags) openSource(ctx context.Context, path string, meter *progre
 		return nil, newUsageError("--exclude: %v", err)
 	}
 	options := source.Options{Filter: f.filter, SkipSpecial: f.skipSpecial, CacheDirectory: findCacheDirectory(), Rehashes: f.rehash, OnScanned: meter.AddDone}
-	options.TemporaryBytes, options.IsAnonymous = int64(f.temporarySpace), f.isAnonymous
+	options.TemporaryBytes, options.IsAnonymous, options.AllowsTypeMismatch = int64(f.temporarySpace), f.isAnonymous, f.allowTypeMismatch
 	switch {
 	case f.urlList != "":
 		return source.OpenURLList(ctx, f.urlList, options)

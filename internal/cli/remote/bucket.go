@@ -1,137 +1,235 @@
 package remote
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
+	"net/url"
+	"path"
 	"strings"
 	"time"
 
-	"github.com/minio/minio-go/v7"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // BucketScheme starts the address of a [Bucket].
 const BucketScheme = "s3://"
 
-// maxPageBytes bounds one page of a listing: 1,000 escaped keys of 1,024 bytes, with their metadata.
-const maxPageBytes = 16 << 20
-
-// Bucket reads the objects under one prefix of an S3 bucket. It is safe for concurrent use.
+// Bucket reads the objects under one prefix of an S3 bucket. It is safe for concurrent use, except for [Bucket.List].
 type Bucket struct {
-	client       minio.Core
+	client       *s3.Client
 	name, prefix string
 	// locationPrefix, followed by a key, is the location of an object.
 	locationPrefix string
-	isAnonymous    bool
+	options        Options
+}
+
+// Listing is the outcome of [Bucket.List].
+type Listing struct {
+	// IsSingleObject is set if the prefix is the key of an object.
+	IsSingleObject bool
+	// endTime is the server's time at the last page, or zero.
+	endTime time.Time
+}
+
+// Precedes reports whether object was written after the end of the listing.
+func (l Listing) Precedes(object Object) bool {
+	return !l.endTime.IsZero() && object.Modified.Sub(l.endTime) >= minModifiedAge
 }
 
 // OpenBucket connects to address, which is s3://BUCKET/PREFIX, with the AWS configuration of the environment.
-// Requests are unsigned with isAnonymous, or if there are no credentials.
-func OpenBucket(ctx context.Context, address string, isAnonymous bool) (*Bucket, error) {
+// Requests are unsigned with options.IsAnonymous, or if there are no credentials.
+func OpenBucket(ctx context.Context, address string, options Options) (*Bucket, error) {
 	name, prefix, _ := strings.Cut(strings.TrimPrefix(address, BucketScheme), "/")
-	host, options, err := loadClientOptions(ctx, isAnonymous)
+	if name == "" {
+		return nil, fmt.Errorf("address=%q must be s3://BUCKET/PREFIX", address)
+	}
+	client, err := loadClient(ctx, options.IsAnonymous)
 	if err != nil {
 		return nil, fmt.Errorf("AWS configuration: %w", err)
 	}
-	options.Transport = listingChecker{options.Transport}
-	core, err := minio.NewCore(host, options)
-	if err != nil {
-		return nil, fmt.Errorf("S3 endpoint %q: %w", host, err)
-	}
-	return &Bucket{client: *core, name: name, prefix: prefix, locationPrefix: BucketScheme + host + "/" + name + "/", isAnonymous: options.Creds == nil}, nil
-}
-
-// listingChecker fails a request for a page whose answer is another document. The client would take that for the last page.
-type listingChecker struct{ transport http.RoundTripper }
-
-func (c listingChecker) RoundTrip(request *http.Request) (*http.Response, error) {
-	answer, err := c.transport.RoundTrip(request)
-	if err != nil || answer.StatusCode != http.StatusOK || !request.URL.Query().Has("list-type") {
-		return answer, err
-	}
-	body := answer.Body
-	defer time.AfterFunc(stallTimeout, func() { _ = body.Close() }).Stop() // That ends a stalled read.
-	page, err := io.ReadAll(io.LimitReader(body, maxPageBytes))
-	_ = body.Close() // Nothing was written.
-	var listing struct {
-		XMLName     xml.Name `xml:"ListBucketResult"`
-		IsTruncated *bool
-	}
-	if err = cmp.Or(err, xml.Unmarshal(page, &listing)); err != nil || listing.IsTruncated == nil {
-		return nil, fmt.Errorf("the answer to a listing must be a ListBucketResult with IsTruncated, of at most %d bytes: %.200q", maxPageBytes, page)
-	}
-	answer.Body = io.NopCloser(bytes.NewReader(page))
-	return answer, nil
+	endpoint := cmp.Or(aws.ToString(client.Options().BaseEndpoint), client.Options().Region) // A name is unique only in its partition.
+	return &Bucket{client: client, name: name, prefix: prefix, locationPrefix: BucketScheme + endpoint + "/" + name + "/", options: options}, nil
 }
 
 // List calls visit with each object in the directory that the prefix names, and its key relative to that.
-// If there is none and the prefix is the key of an object, it visits that one by its last name, and sets isSingleObject.
-func (b *Bucket) List(ctx context.Context, visit func(name string, object Object) error) (isSingleObject bool, _ error) {
+// If there is none and the prefix is the key of an object, it visits that one by its last name.
+func (b *Bucket) List(ctx context.Context, visit func(name string, object Object) error) (listing Listing, err error) {
 	directory, isEmpty := b.prefix, true
 	if directory != "" && !strings.HasSuffix(directory, "/") {
 		directory += "/"
 	}
-	for info := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: directory, Recursive: true, FetchOwner: new(false)}) {
-		name, hasPrefix := strings.CutPrefix(info.Key, directory)
-		switch {
-		case info.Err != nil:
-			return false, b.explainError(info.Err)
-		case !hasPrefix || info.Size < 0:
-			return false, fmt.Errorf("the listing of prefix=%q has key=%.200q with size=%d", directory, info.Key, info.Size)
-		case info.Size == 0 && strings.HasSuffix(info.Key, "/"): // It marks a directory.
-			continue
-		}
+	listing.endTime, err = b.listPrefix(ctx, directory, func(key string, object Object) error {
 		isEmpty = false
-		if err := visit(name, b.describeObject(info)); err != nil {
-			return false, err
+		return visit(strings.TrimPrefix(key, directory), object)
+	})
+	isDenied := hasStatus(err, http.StatusForbidden)
+	if !isEmpty || directory == b.prefix || (err != nil && !isDenied) {
+		return listing, err
+	}
+	name := b.prefix[strings.LastIndex(b.prefix, "/")+1:]
+	object, statErr := Stat(ctx, b, name, b.locationPrefix+b.prefix)
+	switch {
+	case isDenied && (statErr != nil || object.Size == 0): // An empty object may mark a directory.
+		return listing, err
+	case hasStatus(statErr, http.StatusNotFound):
+		return listing, nil
+	case statErr != nil:
+		return listing, statErr
+	}
+	listing.IsSingleObject = true
+	return listing, visit(name, object)
+}
+
+// listPrefix visits the keys that start with prefix, except empty ones that end with a slash. It returns the server's time at the last page.
+func (b *Bucket) listPrefix(ctx context.Context, prefix string, visit func(key string, object Object) error) (serverTime time.Time, _ error) {
+	input := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix, EncodingType: types.EncodingTypeUrl}
+	for lastGroup := ""; ; {
+		page, err := b.fetchPage(ctx, &input)
+		if err != nil {
+			return serverTime, err
 		}
+		serverTime, _ = awsmiddleware.GetServerTime(page.ResultMetadata) // Without a date, no time is old enough.
+		for _, entry := range page.Contents {
+			key, err := decodeKey(page, entry.Key)
+			object := b.describeObject(key, aws.ToInt64(entry.Size), entry.ETag, entry.LastModified, serverTime)
+			if err != nil || !strings.HasPrefix(key, prefix) || object.Size < 0 {
+				return serverTime, fmt.Errorf("the listing of prefix=%q has key=%.200q with size=%d", prefix, aws.ToString(entry.Key), object.Size)
+			}
+			if object.Size == 0 && strings.HasSuffix(key, "/") {
+				continue
+			}
+			if err := visit(key, object); err != nil {
+				return serverTime, err
+			}
+		}
+		for _, entry := range page.CommonPrefixes { // Some stores group keys although the request has no delimiter.
+			group, err := decodeKey(page, entry.Prefix)
+			if err != nil || !strings.HasPrefix(group, prefix) || group == prefix || len(group) > maxKeyBytes {
+				return serverTime, fmt.Errorf("the listing of prefix=%.200q has commonPrefix=%.200q", prefix, aws.ToString(entry.Prefix))
+			}
+			if group != lastGroup {
+				if serverTime, err = b.listPrefix(ctx, group, visit); err != nil {
+					return serverTime, err
+				}
+			}
+			lastGroup = group
+		}
+		if !aws.ToBool(page.IsTruncated) {
+			return serverTime, nil
+		}
+		if token := aws.ToString(page.NextContinuationToken); token == "" || token == aws.ToString(input.ContinuationToken) {
+			return serverTime, errors.New("a truncated page has no new NextContinuationToken; the store must support ListObjectsV2")
+		}
+		input.ContinuationToken = page.NextContinuationToken
 	}
-	if err := context.Cause(ctx); err != nil || !isEmpty || directory == b.prefix { // A cancelled listing ends without an error.
-		return false, err
-	}
-	info, err := b.client.StatObject(ctx, b.name, b.prefix, minio.StatObjectOptions{})
-	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
-		return false, nil
-	} else if err != nil {
-		return false, b.explainError(err)
-	}
-	return true, visit(b.prefix[strings.LastIndex(b.prefix, "/")+1:], b.describeObject(info))
 }
 
-func (b *Bucket) describeObject(info minio.ObjectInfo) Object {
-	return Object{Location: b.locationPrefix + info.Key, Size: info.Size, Modified: info.LastModified.Truncate(time.Second), Version: info.ETag}
+// maxKeyBytes is four times the limit of Amazon S3. It bounds the recursion of a listing.
+const maxKeyBytes = 4096
+
+// fetchPage moves the client to the region that a refusal names.
+func (b *Bucket) fetchPage(ctx context.Context, input *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
+	page, err := b.client.ListObjectsV2(ctx, input)
+	if _, header := getRefusal(err); header.Get(regionHeader) != "" && header.Get(regionHeader) != b.client.Options().Region {
+		b.client = s3.New(b.client.Options(), func(options *s3.Options) { options.Region = header.Get(regionHeader) })
+		page, err = b.client.ListObjectsV2(ctx, input)
+	}
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), b.explainError(err))
+	}
+	return page, nil
 }
 
-func (b *Bucket) fetch(ctx context.Context, location string, offset int64) (response, error) {
-	var options minio.GetObjectOptions
+func decodeKey(page *s3.ListObjectsV2Output, key *string) (string, error) {
+	if page.EncodingType == types.EncodingTypeUrl {
+		return url.QueryUnescape(aws.ToString(key))
+	}
+	return aws.ToString(key), nil
+}
+
+// describeObject puts the time in the version, since a gateway may give every file one ETag.
+// The time is no validator, since a listing and a response have different ones on some stores.
+func (b *Bucket) describeObject(key string, size int64, tag *string, modified *time.Time, serverTime time.Time) Object {
+	object := Object{Location: b.locationPrefix + key, Size: size, Modified: discardPlaceholderTime(aws.ToTime(modified))}
+	object.Validators.ETag = strings.Trim(strings.TrimPrefix(aws.ToString(tag), "W/"), `"`)
+	object.Version = formatVersion(object.Validators.ETag, object.Modified, serverTime)
+	return object
+}
+
+// probe requests the whole object, since a range of an empty one is an error.
+func (b *Bucket) probe(ctx context.Context, name, location string) (response, error) {
+	return b.fetch(ctx, name, location, 0)
+}
+
+func (b *Bucket) fetch(ctx context.Context, _, location string, offset int64) (response, error) {
+	key := strings.TrimPrefix(location, b.locationPrefix)
+	input := s3.GetObjectInput{Bucket: &b.name, Key: &key}
 	if offset > 0 {
-		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+		input.Range = new(fmt.Sprintf("bytes=%d-", offset))
 	}
-	body, info, header, err := b.client.GetObject(ctx, b.name, strings.TrimPrefix(location, b.locationPrefix), options)
+	output, err := b.client.GetObject(ctx, &input)
 	if err != nil {
 		return response{}, b.explainError(err)
 	}
-	result := response{Object: b.describeObject(info), body: body}
-	if result.offset, result.Size, err = parseRange(header, info.Size); err != nil {
-		return response{}, errors.Join(err, body.Close())
+	answer := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response)
+	serverTime, _ := awsmiddleware.GetServerTime(output.ResultMetadata) // Without a date, no time is old enough.
+	result := response{Object: b.describeObject(key, 0, output.ETag, output.LastModified, serverTime), body: output.Body}
+	result.offset, result.Size, err = parseRange(answer.Header, answer.ContentLength)
+	if err == nil && !b.options.AllowsTypeMismatch && result.Size != 0 {
+		err = checkContentCoding(path.Base(key), answer.Header)
+	}
+	if err != nil {
+		return response{}, errors.Join(err, output.Body.Close())
 	}
 	return result, nil
 }
 
-func (b *Bucket) explainError(err error) error {
-	refusal := minio.ToErrorResponse(err)
-	switch {
-	case refusal.StatusCode == 0:
-		return removeURL(err)
-	case refusal.StatusCode == http.StatusForbidden && b.isAnonymous:
-		refusal.Message += " The request had no credentials: set AWS_PROFILE, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
-	case refusal.StatusCode == http.StatusForbidden:
-		refusal.Message += " For a public bucket, pass --no-sign-request"
+// getRefusal returns the status and the header of the response that err of the SDK is about, or zero values.
+func getRefusal(err error) (status int, _ http.Header) {
+	if refusal, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && refusal.Response != nil && refusal.Response.Response != nil {
+		return refusal.Response.StatusCode, refusal.Response.Header
 	}
-	return fmt.Errorf("S3 answered status=%d code=%.100q: %.500q", refusal.StatusCode, refusal.Code, cmp.Or(refusal.Message, err.Error()))
+	return 0, nil
+}
+
+// refusalError is an answer of S3 with an error status.
+type refusalError struct {
+	status        int
+	code, message string
+}
+
+func (e *refusalError) Error() string {
+	return fmt.Sprintf("S3 answered status=%d code=%.100q: %.500q", e.status, e.code, e.message)
+}
+
+func hasStatus(err error, status int) bool {
+	refusal, ok := errors.AsType[*refusalError](err)
+	return ok && refusal.status == status
+}
+
+// explainError wraps no [io.EOF], which a caller could take for the end of the file.
+func (b *Bucket) explainError(err error) error {
+	status, _ := getRefusal(err)
+	cause, ok := errors.AsType[smithy.APIError](err)
+	if !ok {
+		return errors.New(removeProcessOutput(err).Error())
+	}
+	refusal := &refusalError{status: status, code: cause.ErrorCode(), message: cause.ErrorMessage()}
+	switch {
+	case refusal.code == "InvalidObjectState":
+		refusal.message += " The object is in an archival storage class: restore it, or pass --exclude"
+	case status == http.StatusForbidden && b.client.Options().Credentials == nil:
+		refusal.message += " The request had no credentials: set AWS_PROFILE, or AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+	case status == http.StatusForbidden:
+		refusal.message += " For a public bucket, pass --no-sign-request"
+	}
+	return refusal
 }

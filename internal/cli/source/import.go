@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/hashcache"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/remote"
@@ -17,17 +19,31 @@ import (
 type importState struct {
 	_                         struct{} `cbor:",toarray"`
 	Location, Version, Target string
+	Validators                remote.Validators
+	// NeedsStat is set if only a response, and no listing, shows the size and the version.
+	NeedsStat bool
 	// CopyOffset is that of the file's bytes in the temporary space, if HasCopy is set.
 	CopyOffset int64
 	HasCopy    bool
 }
 
 func (f File) getObject() remote.Object {
-	return remote.Object{Location: f.Import.Location, Size: f.Size, Version: f.Import.Version}
+	return remote.Object{Location: f.Import.Location, Size: f.Size, Version: f.Import.Version, Validators: f.Import.Validators}
 }
 
-func newImportedFile(name string, object remote.Object) File {
-	return File{Name: name, Size: object.Size, ModifiedUnix: object.Modified.Unix(), Import: &importState{Location: object.Location, Version: object.Version, Target: object.Target}}
+// discardVersion leaves only the bytes of f to show that it is unchanged.
+func (f *File) discardVersion() {
+	state := *f.Import
+	state.Version, f.Import = "", &state
+}
+
+// newImportedFile gives an object without a time that of the import, so that its versions differ in it.
+func newImportedFile(name string, object remote.Object, needsStat bool) File {
+	if object.Modified.IsZero() {
+		object.Modified = time.Now()
+	}
+	state := &importState{Location: object.Location, Version: object.Version, Target: object.Target, Validators: object.Validators, NeedsStat: needsStat}
+	return File{Name: name, Size: object.Size, ModifiedUnix: object.Modified.Unix(), Import: state}
 }
 
 // remoteOrigin reads the objects of a store. One without a version is never cached, and only its bytes show that it is unchanged.
@@ -36,8 +52,14 @@ type remoteOrigin struct {
 	store remote.Store
 	cache hashcache.Objects
 	space *temporarySpace
-	// checkVersions fails if an object is gone, or has another size or version.
-	checkVersions func(context.Context) error
+	// checkListing is nil for a list of URLs. It fails if the objects of the bucket have changed.
+	checkListing func(context.Context) error
+	// directories has the names under which the bucket has keys.
+	directories spool[bool]
+}
+
+func (o Options) getRemoteOptions() remote.Options {
+	return remote.Options{IsAnonymous: o.IsAnonymous, AllowsTypeMismatch: o.AllowsTypeMismatch}
 }
 
 // openImport returns the tree that populate fills with the objects of store. Its errors start with label.
@@ -51,83 +73,76 @@ func openImport(label string, store remote.Store, options Options, populate func
 	return tree, nil
 }
 
-// selectImported reports whether the filter keeps name. It fails for one that no path of the archive can end with.
+var errInvalidName = errors.New(`must be valid UTF-8, without an empty, "." or ".." segment`)
+
+// selectImported reports whether the filter keeps name. It fails for one that no path of the archive can end with, unless SkipSpecial is set.
 func selectImported(tree *Tree, name string) (bool, error) {
 	if cleaned := path.Clean("/" + name)[1:]; cleaned != "" && tree.exclude(tree.options.Filter, cleaned, false) {
 		return false, nil
 	}
-	if !fs.ValidPath(name) || name == "." {
-		return false, fmt.Errorf(`name %.200q must be valid UTF-8, without an empty, "." or ".." segment`, name)
+	isValid := fs.ValidPath(name) && name != "."
+	if !isValid && !tree.options.SkipSpecial {
+		return false, fmt.Errorf("name %.200q %w", name, errInvalidName)
 	}
-	if IsPartialName(path.Base(name)) {
+	if !isValid || IsPartialName(path.Base(name)) {
 		tree.Skipped = append(tree.Skipped, name)
 		return false, nil
 	}
 	return true, nil
 }
 
-// OpenBucket lists the objects under address, which is s3://BUCKET/PREFIX, or the one object that it names.
-func OpenBucket(ctx context.Context, address string, options Options) (*Tree, error) {
-	bucket, err := remote.OpenBucket(ctx, address, options.IsAnonymous)
-	if err != nil {
-		return nil, err
-	}
-	return openImport(address, bucket, options, func(tree *Tree, origin *remoteOrigin) (err error) {
-		origin.checkVersions = func(ctx context.Context) error { return checkListing(ctx, tree, bucket) }
-		tree.IsSingleFile, err = bucket.List(ctx, func(name string, object remote.Object) error {
-			if isSelected, err := selectImported(tree, name); !isSelected {
-				return err
-			}
-			tree.FileCount, tree.ByteCount = tree.FileCount+1, tree.ByteCount+object.Size
-			return tree.files.set(name, newImportedFile(name, object))
-		})
-		return err
-	})
-}
-
-// checkListing compares a new listing of bucket with the files of tree.
-func checkListing(ctx context.Context, tree *Tree, bucket *remote.Bucket) error {
-	var foundCount int64
-	_, err := bucket.List(ctx, func(name string, current remote.Object) error {
-		file, isListed, err := tree.files.get(name)
-		if !isListed {
+// describeFiles gives each file with NeedsStat the size and version of a response, and totals the sizes.
+func (o *remoteOrigin) describeFiles(ctx context.Context) error {
+	var byteCount atomic.Int64
+	err := o.tree.visitFiles(ctx, func(ctx context.Context, file File) error {
+		if !file.Import.NeedsStat {
+			byteCount.Add(file.Size)
+			return nil
+		}
+		object, err := o.statFile(ctx, file)
+		if err != nil {
 			return err
 		}
-		foundCount++
-		return checkSameObject(file, current)
+		byteCount.Add(object.Size)
+		return o.tree.files.set(file.Name, newImportedFile(file.Name, object, true))
 	})
-	if err == nil && foundCount != tree.FileCount {
-		return fmt.Errorf("the bucket %w: it has %d of the %d objects", remote.ErrChanged, foundCount, tree.FileCount)
-	}
+	o.tree.ByteCount = byteCount.Load()
 	return err
 }
 
-func checkSameObject(file File, current remote.Object) error {
-	if err := file.getObject().CheckSame(current); err != nil {
-		return fmt.Errorf("%q %w", file.Name, err)
+func (o *remoteOrigin) statFile(ctx context.Context, file File) (remote.Object, error) {
+	object, err := remote.Stat(ctx, o.store, file.Name, file.Import.Location)
+	if err != nil {
+		return object, fmt.Errorf("request %q: %w", file.Name, err)
 	}
-	return nil
+	return object, nil
 }
 
 func (*remoteOrigin) getConcurrency() int { return remote.Concurrency }
 
 func (o *remoteOrigin) scanFile(ctx context.Context, file *File) error {
 	object, cacheName := file.getObject(), file.Import.Location+"\t"+file.Import.Target
+	if o.tree.options.AllowsTypeMismatch { // Without it, the download would be refused.
+		cacheName += "\tmismatch"
+	}
 	if facts := o.cache.Lookup(cacheName, object.Size, object.Version); isUsable(facts, *file, o.tree.options) {
 		useCached(file, facts, o.tree.options)
 		return nil
 	}
-	contents := remote.NewReader(ctx, o.store, file.Name, object)
-	defer func() { _ = contents.Close() }()
-	facts, err := o.scanDownload(ctx, file, contents)
+	contents, random := remote.NewReader(ctx, o.store, file.Name, object), remote.NewReader(ctx, o.store, file.Name, object)
+	defer func() { _, _ = contents.Close(), random.Close() }()
+	facts, err := o.scanDownload(ctx, file, contents, random)
+	if contents.HasOtherVersion() || random.HasOtherVersion() {
+		file.discardVersion()
+	}
 	if err == nil {
-		o.cache.Store(cacheName, object.Size, object.Version, facts)
+		o.cache.Store(cacheName, object.Size, file.Import.Version, facts)
 	}
 	return err
 }
 
 // scanDownload scans a temporary copy if there is space for one, since the search of a zip file reads at many offsets.
-func (o *remoteOrigin) scanDownload(ctx context.Context, file *File, contents io.Reader) (facts hashcache.Facts, _ error) {
+func (o *remoteOrigin) scanDownload(ctx context.Context, file *File, contents io.Reader, random io.ReaderAt) (facts hashcache.Facts, _ error) {
 	options, state := o.tree.options, *file.Import
 	scanCopy := func(copied *io.SectionReader) (err error) {
 		facts, err = scanContents(ctx, file, copied, copied, Options{}) // The download has reported the progress.
@@ -142,8 +157,6 @@ func (o *remoteOrigin) scanDownload(ctx context.Context, file *File, contents io
 	} else if file.Size >= blockBytes && file.Size <= o.space.halfBytes {
 		err = o.space.useTransient(ctx, file.Size, reportingReader{contents, options}, scanCopy)
 	} else {
-		random := remote.NewReader(ctx, o.store, file.Name, file.getObject())
-		defer func() { _ = random.Close() }()
 		facts, err = scanContents(ctx, file, contents, random, options)
 	}
 	return facts, err
@@ -161,12 +174,26 @@ type sectionCloser struct{ *io.SectionReader }
 
 func (sectionCloser) Close() error { return nil }
 
+// checkUnchanged lets the bytes decide wherever the version does not prove that they are the same.
 func (o *remoteOrigin) checkUnchanged(ctx context.Context) error {
-	if err := o.checkVersions(ctx); err != nil {
-		return err
+	if o.checkListing != nil {
+		if err := o.checkListing(ctx); err != nil {
+			return err
+		}
 	}
 	return o.tree.visitFiles(ctx, func(ctx context.Context, file File) error {
-		if file.Import.Version != "" {
+		isProven := file.Import.Version != ""
+		if file.Import.NeedsStat {
+			current, err := o.statFile(ctx, file)
+			if err != nil {
+				return err
+			}
+			if err := file.getObject().CheckSize(current); err != nil {
+				return fmt.Errorf("%q %w", file.Name, err)
+			}
+			isProven = isProven && current.Version == file.Import.Version && current.Target == file.Import.Target
+		}
+		if isProven {
 			return nil
 		}
 		return checkDownload(ctx, o.store, file)
@@ -182,5 +209,5 @@ func checkDownload(ctx context.Context, store remote.Store, file File) error {
 
 func (o *remoteOrigin) close() error {
 	o.cache.Close()
-	return o.space.close()
+	return errors.Join(o.space.close(), o.directories.close())
 }

@@ -153,11 +153,12 @@ func TestFailedRangeOfAZipFileFailsTheSearch(t *testing.T) {
 func TestObjectThatChangesDuringTheImportIsRefused(t *testing.T) {
 	for name, test := range map[string]struct {
 		before, after http.HandlerFunc
+		// isReadRefused is false where the size is the same, and the hash must refuse the bytes.
 		isReadRefused bool
 	}{
-		"time":                 {serveText(oldTime, "data"), serveText(oldTime.Add(time.Second), "DATA"), true},
+		"time":                 {serveText(oldTime, "data"), serveText(oldTime.Add(time.Second), "DATA"), false},
 		"size":                 {serveText(oldTime, "data"), serveText(oldTime, "data2"), true},
-		"weak tag":             {serveWeakTag("data"), serveWeakTag("DATA"), true},
+		"weak tag":             {serveWeakTag("data"), serveWeakTag("DATA"), false},
 		"redirect":             {serveRedirected("data"), serveRedirected("DATA"), false},
 		"no version":           {serveText(time.Time{}, "data"), serveText(time.Time{}, "DATA"), false},
 		"time that is not old": {serveText(oldTime.AddDate(500, 0, 0), "data"), serveText(oldTime.AddDate(500, 0, 0), "DATA"), false},
@@ -198,37 +199,5 @@ func TestKeptCopiesStayWithinHalfOfTheTemporarySpace(t *testing.T) {
 	require.NoError(t, err, tree.Close())
 	if info.Size() != 8 {
 		t.Errorf("keptBytes=%d, expected two files of 4", info.Size())
-	}
-}
-
-// selectMockEndpoint points the AWS configuration at a server with handler.
-func selectMockEndpoint(t *testing.T, handler http.HandlerFunc) {
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	absent := filepath.Join(t.TempDir(), "absent")
-	for name, value := range map[string]string{
-		"AWS_ENDPOINT_URL_S3": server.URL, "AWS_REGION": "test", "AWS_PROFILE": "", "AWS_CONFIG_FILE": absent, "AWS_SHARED_CREDENTIALS_FILE": absent, "AWS_EC2_METADATA_DISABLED": "true",
-	} {
-		t.Setenv(name, value)
-	}
-}
-
-func TestBucketThatChangesDuringTheImportIsRefused(t *testing.T) {
-	const first, marker = "<Contents><Key>p/a</Key><Size>0</Size><ETag>1</ETag></Contents>", "<Contents><Key>p/d/</Key><Size>0</Size></Contents>"
-	var listing atomic.Value
-	selectMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodHead {
-			writer.WriteHeader(http.StatusNotFound)
-		}
-		fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>", listing.Load())
-	})
-	for later, expectedError := range map[string]string{
-		first + strings.Replace(first, "p/a", "p/new", 1): "", strings.Replace(first, ">1<", ">2<", 1): `"a" changed`, marker: "0 of the 1 objects",
-	} {
-		listing.Store(first + marker)
-		tree, err := OpenBucket(t.Context(), "s3://bucket/p", Options{IsAnonymous: true})
-		require.NoError(t, err)
-		listing.Store(later)
-		checkResult(t, tree, tree.CheckUnchanged(t.Context()), expectedError)
 	}
 }

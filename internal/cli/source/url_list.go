@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"os"
 	"strings"
-	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/textfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/remote"
@@ -22,37 +21,11 @@ func OpenURLList(ctx context.Context, listPath string, options Options) (*Tree, 
 		return nil, err
 	}
 	defer func() { _ = list.Close() }()
-	web := remote.NewWeb()
-	return openImport("--urls", web, options, func(tree *Tree, origin *remoteOrigin) error {
-		origin.checkVersions = func(ctx context.Context) error {
-			return statURLs(ctx, tree, web, func(file File, current remote.Object) error {
-				if err := checkSameObject(file, current); err != nil || current.Target == file.Import.Target {
-					return err
-				}
-				return checkDownload(ctx, web, file)
-			})
-		}
+	return openImport("--urls", remote.NewWeb(options.getRemoteOptions()), options, func(tree *Tree, origin *remoteOrigin) error {
 		if err := scanLines(listPath, textfile.NewReader(list), func(line string) error { return addURL(tree, line) }); err != nil {
 			return err
 		}
-		var byteCount atomic.Int64
-		err := statURLs(ctx, tree, web, func(file File, object remote.Object) error {
-			byteCount.Add(object.Size)
-			return tree.files.set(file.Name, newImportedFile(file.Name, object))
-		})
-		tree.ByteCount = byteCount.Load()
-		return err
-	})
-}
-
-// statURLs calls visit concurrently with each file and its current description.
-func statURLs(ctx context.Context, tree *Tree, web *remote.Web, visit func(File, remote.Object) error) error {
-	return tree.visitFiles(ctx, func(ctx context.Context, file File) error {
-		object, err := web.Stat(ctx, file.Import.Location)
-		if err != nil {
-			return fmt.Errorf("request %q: %w", file.Name, err)
-		}
-		return visit(file, object)
+		return origin.describeFiles(ctx)
 	})
 }
 
@@ -75,7 +48,7 @@ func addURL(tree *Tree, line string) error {
 		return fmt.Errorf("an earlier line has another URL for %q; put a tab and a name after one of them", name)
 	}
 	tree.FileCount++
-	return tree.files.set(name, newImportedFile(name, remote.Object{Location: location}))
+	return tree.files.set(name, newImportedFile(name, remote.Object{Location: location}, true))
 }
 
 // parseURLLine never quotes the URL, which may have credentials.
@@ -96,7 +69,7 @@ func parseURLLine(line string) (location, name string, _ error) {
 	case name == "" && (parsed.Path == "" || strings.HasSuffix(parsed.Path, "/")):
 		return "", "", errors.New("the URL names no file; put a tab and a name after it")
 	case name == "":
-		name = parsed.Path
+		name = strings.TrimLeft(parsed.Path, "/")
 	}
 	return location, strings.TrimPrefix(strings.TrimPrefix(name, "./"), "/"), nil
 }
