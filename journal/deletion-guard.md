@@ -27,4 +27,4 @@ Three tests had required that a later orphan goes at once beside an abandoned le
 
 Purges do not wait 30 days. One of the current generation is later than every lost save, and always applies. An earlier one waits only for an abandoned ledger or a later pin.
 
-**Left.** A holder without the lost epoch may delete its copy once the retention period has passed since the recovery. The bytes of a file that a lost history added and retired stay for good if their pin had already ended.
+**Left.** A holder without the lost epoch may delete its copy once the retention period has passed since the recovery.

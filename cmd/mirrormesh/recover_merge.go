@@ -27,14 +27,15 @@ could mix two versions of a directory that the archive has changed. The command 
 Content that either history has retired stays retired.
 
 Files are read from any server that has kept them, and appear in one epoch. Afterwards each server deletes its abandoned
-ledger, unless that has later changes. Run --dry-run beside each server first, and merge beside the one with the latest
-lost epoch. Read that list, since former voters can forge a lost history.`,
+ledger, unless that has further changes: run the command there too. Review --dry-run first,
+since former voters can forge a lost history.`,
 		Example: "  mirrormesh recover merge --config /etc/mirrormesh/config.toml --key publisher.key --dry-run\n" +
 			"  mirrormesh recover merge --config /etc/mirrormesh/config.toml --key publisher.key --overwrite / --keep survey/2026",
 	}
 	command.Flags().StringVar(&keyFile, "key", "", "sign with the publisher key in `FILE`, which must have no prefixes")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the changes only")
-	command.Flags().BoolVar(&options.SkipMissing, "skip-missing", false, "give up, for good, the files of which no server has an intact copy")
+	command.Flags().BoolVar(&options.SkipMissing, "skip-missing", false, "leave out the files of which no server has an intact copy")
+	command.Flags().BoolVar(&options.IgnoreLaterHistories, "ignore-later-histories", false, "merge although another server reports a later lost retirement")
 	command.Flags().StringArrayVar(&options.Overwrite, "overwrite", nil, "repeat the undecided lost changes in the file or directory `PATH`; may be repeated")
 	command.Flags().StringArrayVar(&options.Keep, "keep", nil, "keep the archive's versions in the file or directory `PATH`; may be repeated, and the longest match applies")
 	_ = command.MarkFlagRequired("key") // It fails only for an unknown flag.

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -156,4 +157,43 @@ func TestMergeChangesNothingBeforeItHasEveryFile(t *testing.T) {
 	mesh.requireExitCode(4, "withdrawn", "get", "store/draft", "-o", "-")
 	mesh.requireExitCode(4, "withdrawn", "get", "blake3:"+content.DescribeBytes([]byte("wrong")).ID.String(), "-o", "-")
 	mesh.waitForAbandonedLedgers(servers[2:], 0)
+}
+
+func TestMergeOfAShorterHistoryWaitsForTheLongerOne(t *testing.T) {
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	mesh.hasFormerCheats = true // On the lost history, a server takes the challenges for other files as invalid.
+	servers, key := mesh.State().Servers, mesh.State().PublisherKey
+	shorter, longer := servers[2], servers[3]
+	mesh.publishVersion(map[string][]byte{"base": []byte("base")})
+	mesh.require(mesh.Backup(testnet.Names(servers[:2])...))
+	mesh.publishVersion(map[string][]byte{"secret": []byte("secret")}, "--keep-extra")
+	mesh.waitForStatus("200", "/files/store/secret")
+	mesh.require(mesh.Stop(shorter.Name))
+	mesh.run("retire", "store/secret", "--key", key, "--reason", "withdrawn", "--yes")
+
+	mesh.restoreWithoutAnchors(servers[:2])
+	operatorKey := filepath.Join(t.TempDir(), "operator.key")
+	mesh.require(os.WriteFile(operatorKey, mesh.State().Topology.DeriveKey("operator/"+shorter.Operator).EncodePEM(), 0o600))
+	mesh.recoverArchive(servers[:2], "--key", operatorKey)
+	for _, server := range servers[2:] { // Together, shorter would import the epochs of longer.
+		mesh.require(mesh.Start(server.Name))
+		mesh.waitUntilHalted(server, "recover accept")
+		mesh.run("recover", "accept", "--config", server.ConfigFile)
+		mesh.waitForAbandonedLedgers([]testnet.Server{server}, 1)
+	}
+	merge := []string{"recover", "merge", "--key", key, "--config"}
+	mesh.require(testnet.WaitUntil(mesh.newContext(), func() error { // The address of longer takes a moment to spread.
+		if _, err := mesh.RunProduct(t.Context(), append(merge, shorter.ConfigFile, "--dry-run")...); err == nil || !strings.Contains(err.Error(), "has a lost history") {
+			return errors.Join(errors.New("the dry run does not name the longer history"), err)
+		}
+		return nil
+	}))
+	mesh.requireExitCode(1, "has a lost history", append(merge, shorter.ConfigFile)...)
+	mesh.requireText(mesh.run(append(merge, shorter.ConfigFile, "--dry-run", "--ignore-later-histories")...), "saved store/secret")
+	mesh.run(append(merge, longer.ConfigFile)...)
+	mesh.waitForAbandonedLedgers(servers[2:], 0)
+	mesh.requireText(mesh.run(append(merge, shorter.ConfigFile)...), "no lost changes")
+	if listing := string(mesh.run("ls", "-r")); strings.Contains(listing, "secret") {
+		t.Errorf("listing=%q has the retired file", listing)
+	}
 }

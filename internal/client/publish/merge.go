@@ -98,6 +98,9 @@ func (m *historyMerge) runPlan(ctx context.Context) error {
 		return err
 	}
 	describePlan(&m.result, plan)
+	if err := m.checkLaterHistories(ctx, plan); err != nil {
+		return err
+	}
 	if len(plan.Undecided) > 0 && !m.options.DryRun {
 		return fmt.Errorf("%w: %d lost changes could undo what a later command has confirmed, such as %q; "+
 			"repeat them with --overwrite PATH, or decline them with --keep PATH", model.ErrConflict, len(plan.Undecided), plan.Undecided[0].Path)

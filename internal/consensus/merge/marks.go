@@ -53,6 +53,18 @@ func (p *planner) isAddedByMerge(version manifest.Entry) bool {
 	return isMerged
 }
 
+// ListWithdrawn returns the contents of lost that a merge has marked as retired. The archive may have no entry by which to delete their bytes.
+func ListWithdrawn(lost History, archive manifest.Table) (ids []content.ID, _ error) {
+	var reader treeReader
+	reader.recordError(lost.Tree.ScanChanged("", manifest.Key{}, lost.SharedEpoch, func(entry manifest.Entry) bool {
+		if reader.findMark(archive, hashWithdrawal(entry.Object.ID)) != 0 {
+			ids = append(ids, entry.Object.ID)
+		}
+		return reader.err == nil
+	}))
+	return ids, reader.err
+}
+
 // ListLostMarks returns the marks that merges within lost have recorded, and that archive lacks. The results of those merges are
 // changes of lost, so their histories count as merged once lost does.
 func ListLostMarks(lost History, archive manifest.Table) (marks []signing.Hash, _ error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/merge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 )
 
 // abandonedPinsName is the subdirectory of an abandoned ledger with the pins of its time. They return when it is released.
@@ -31,6 +33,8 @@ type abandonedLedgers struct {
 	logger    *slog.Logger
 	// mutex is held while a ledger is open or is deleted, since a database opens only once.
 	mutex sync.Mutex
+	// retirementEpochs has the result of [merge.FindLastRetirement] at the last inspection of each path.
+	retirementEpochs sync.Map
 }
 
 // listPaths returns the directories of the abandoned ledgers, oldest first.
@@ -87,6 +91,11 @@ func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archi
 		return lost, false, err
 	}
 	defer func() { _ = lost.Close() }() // It is read-only.
+	if history, _, err := listUnmergedHashes(lost.Current(), archive.Current(), nil); err == nil {
+		epoch, _ := merge.FindLastRetirement(history) // isLedgerRedundant meets the same error.
+		a.retirementEpochs.Store(path, epoch)
+		lost.withdrawn, _ = merge.ListWithdrawn(history, archive.Current().Table) // After an error, more bytes stay.
+	}
 	if err := lost.checkComplete(archive.Current()); err != nil {
 		return lost, false, err
 	}
@@ -98,9 +107,28 @@ func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archi
 	return lost, isRedundant && err == nil, err
 }
 
-// releaseWhenMerged deletes each ledger once archive lacks no change of it or has merged it, and passes its pins to restorePins.
+// newLostEpochsHandler serves [merge.LostEpochsRoute].
+func (a *abandonedLedgers) newLostEpochsHandler(s *Services) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		report := merge.LostEpochsReport{Epochs: []uint64{}}
+		paths, _ := a.listPaths() // releaseWhenMerged logs that error.
+		for _, path := range paths {
+			value, _ := a.retirementEpochs.Load(path)
+			if epoch, _ := value.(uint64); epoch != 0 {
+				report.Epochs = append(report.Epochs, epoch)
+			}
+		}
+		if s.Catchup.CheckHalted() != nil {
+			report.Epochs = append(report.Epochs, s.Ledger.Current().Header.Epoch)
+		}
+		writer.Header().Set("Cache-Control", "no-store")
+		writeJSON(writer, http.StatusOK, report)
+	}
+}
+
+// releaseWhenMerged deletes each ledger once archive lacks no change of it or has merged it, and leaves its pins and its retired objects to store.
 // It returns when none is left to wait for, or ctx ends.
-func (a *abandonedLedgers) releaseWhenMerged(ctx context.Context, archive mergeTarget, restorePins func(directory string) error) {
+func (a *abandonedLedgers) releaseWhenMerged(ctx context.Context, archive mergeTarget, store *holdings.Service) {
 	paths, err := a.listPaths()
 	if err != nil {
 		a.logger.Error("cannot list the abandoned ledgers", "error", err)
@@ -108,8 +136,9 @@ func (a *abandonedLedgers) releaseWhenMerged(ctx context.Context, archive mergeT
 	var releasers sync.WaitGroup
 	for _, path := range paths {
 		releasers.Go(func() {
-			if a.waitUntilRedundant(ctx, path, archive) {
-				a.releaseLedger(path, restorePins)
+			if lost, isRedundant := a.waitUntilRedundant(ctx, path, archive); isRedundant {
+				store.ReleaseObjects(lost.withdrawn)
+				a.releaseLedger(path, store.RestorePins)
 			}
 		})
 	}
@@ -117,14 +146,14 @@ func (a *abandonedLedgers) releaseWhenMerged(ctx context.Context, archive mergeT
 }
 
 // waitUntilRedundant inspects the ledger at path again after each merge that may concern it. It is false if ctx ends, or no merge can release that ledger.
-func (a *abandonedLedgers) waitUntilRedundant(ctx context.Context, path string, archive mergeTarget) bool {
+func (a *abandonedLedgers) waitUntilRedundant(ctx context.Context, path string, archive mergeTarget) (lostLedger, bool) {
 	for {
 		inspected := archive.Current()
 		commitCount, _ := merge.CountCommits(inspected.Table) // The ledger reports its own failure.
 		lost, isRedundant, err := a.inspectLedger(ctx, path, archive)
 		switch {
 		case isRedundant || ctx.Err() != nil:
-			return ctx.Err() == nil
+			return lost, ctx.Err() == nil
 		case err == nil:
 			a.logger.Error("this server has confirmed changes that the archive lacks; run `mirrormesh recover merge` here", "directory", path, "last_epoch", lost.last.Epoch)
 		default:
@@ -133,7 +162,7 @@ func (a *abandonedLedgers) waitUntilRedundant(ctx context.Context, path string, 
 		wasMerged, _ := lost.isMerged(inspected)
 		for isChanged := false; !isChanged; {
 			if lost.last.Epoch == 0 || archive.WaitForEpoch(ctx, inspected.Header.Epoch+1) != nil {
-				return false
+				return lost, false
 			}
 			inspected = archive.Current()
 			isMerged, _ := lost.isMerged(inspected)

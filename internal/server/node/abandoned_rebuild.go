@@ -11,6 +11,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 )
 
@@ -27,6 +28,8 @@ type lostLedger struct {
 	last certificate.Header
 	// openErr is that of the original or of its backup, which may then have epochs after last.
 	openErr error
+	// withdrawn is the result of [merge.ListWithdrawn] at the last inspection.
+	withdrawn []content.ID
 }
 
 // isMerged reports whether archive has, or has merged, every epoch of l. If the original does not open, only a merge decides that its backup suffices.

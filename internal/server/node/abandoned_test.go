@@ -179,6 +179,22 @@ func newMergeTarget(archive *ledger.Ledger) mergeTarget {
 	return mergeTarget{archive, func(content.Object) (bool, error) { return true, nil }}
 }
 
+// The pin of the lost save had ended before its retirement.
+func TestReleaseDeletesWhatALostHistoryHasRetired(t *testing.T) {
+	t.Parallel()
+	m := createMachine(t)
+	m.abandonFork(t, func(l *ledgertest.Ledger) { publishLostSave(l); l.Retire("test", "lost") })
+	m.require(os.RemoveAll(m.joinPath("data", "ledger.abandoned-1", abandonedPinsName)))
+	plan, err := m.planAtStart(t)
+	m.require(err)
+	m.editLedger(func(l *ledgertest.Ledger) { recordMerge(l, plan) })
+	m.start(Options{})
+	m.waitUntil("the ledger is deleted", func() bool { return len(m.listPaths("ledger.abandoned-*")) == 0 })
+	if paths := m.listPaths("pins/0-*"); len(paths) != 1 && m.hasObject(lostSave) {
+		t.Errorf("paths=%q, expected the expired pin that deletes the retired object", paths)
+	}
+}
+
 func TestLedgerWithASkippedFileStaysOnItsHolder(t *testing.T) {
 	archive := ledgertest.Open(t, soleArchive)
 	archive.Advance()

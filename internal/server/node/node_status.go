@@ -49,7 +49,8 @@ func describeServiceStatus(n *node, s *Services) Status {
 	status := s.Auditor.Snapshot().Find(n.key.Public())
 	if status == nil {
 		return Status{stateNotAdmitted, "The newest membership that this server knows does not have its key.",
-			"Have request.json submitted. If it was, check that a server in the archive file is reachable."}
+			"Have request.json submitted. If it was, check that a server in the archive file is reachable. " +
+				"If a recovery has lost its admission, keep its data, and follow \"A returning server\" in the manual on recovering."}
 	}
 	if ledgerEpoch, requiredEpoch := s.Ledger.Current().Header.Epoch, n.anchor.RequiredEpoch(); ledgerEpoch < requiredEpoch {
 		return Status{stateCatchingUp,

@@ -17,6 +17,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/certifier"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/merge"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/voter"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/blocklist"
@@ -320,6 +321,7 @@ func buildAPI(n *node, s *Services) (*api.Handler, error) {
 		Logger: n.logger, Metrics: s.metrics,
 	})
 	s.routes.Handle(apiPattern, apiHandler)
+	s.routes.Handle("GET "+merge.LostEpochsRoute, n.abandoned.newLostEpochsHandler(s))
 	viewer := buildEventLog(n, s, apiHandler.BuildStatus)
 	if err := dashboard.Register(s.routes, dashboard.Config{
 		PublicURL: n.config.Public.URL, Ledger: s.Ledger, Status: apiHandler.BuildStatus, Snapshot: s.Auditor.Snapshot, Evidence: s.Gossip.Evidence,

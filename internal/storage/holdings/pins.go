@@ -1,6 +1,8 @@
 package holdings
 
 import (
+	"slices"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -72,3 +74,10 @@ func (p pinKeeper) CountPins() (map[uint32]int64, error) {
 
 // RestorePins takes back the pins that [objectstore.MovePins] moved into directory, so that they expire.
 func (p pinKeeper) RestorePins(directory string) error { return p.store.RestorePins(directory) }
+
+// ReleaseObjects writes an expired pin for ids, so that those which the ledger has no use for are deleted as orphans.
+func (p pinKeeper) ReleaseObjects(ids []content.ID) {
+	for part := range slices.Chunk(ids, protocol.MaxUploadObjects) {
+		p.store.Pin(0, 0, part, nil).Close() // After an error the objects only take space.
+	}
+}

@@ -29,19 +29,25 @@ func (c *collector) deletePurged(ctx context.Context) error {
 	return errors.Join(err, ctx.Err(), deleteErr, c.deletePurgedBatch(ids))
 }
 
-// findPurgeEpoch returns the epoch of the purge that is in effect for id, or 0.
-func (c *collector) findPurgeEpoch(state *ledger.State, id content.ID) (uint64, error) {
-	record, _, err := c.config.Ledger.LookupID(id)
-	if err != nil {
-		return 0, err
-	}
-	return state.FindPurgeEpoch(record), nil
+// objectPurge is the purge that is in effect for an object. Its epoch is 0 if there is none.
+type objectPurge struct {
+	epoch uint64
+	// voidsReceipts means that voters count no receipt that may predate it: from format 2, and only for an object of the manifest.
+	voidsReceipts bool
 }
 
-// isPinVoid reports whether the purge of purgeEpoch ignores a pin with lastValidEpoch. Format 2 voters do not count a receipt that may
-// predate the purge. In format 1 a pinned object is deleted when its pin expires. A later upload whose epochs a recovery has skipped may be a lost save.
-func (c *collector) isPinVoid(state *ledger.State, purgeEpoch, lastValidEpoch uint64) bool {
-	if state.Members.HasFormat(2) && lastValidEpoch <= c.config.Policy.MaxReceiptEpoch(purgeEpoch-1) {
+func (c *collector) findPurge(state *ledger.State, id content.ID) (objectPurge, error) {
+	record, _, err := c.config.Ledger.LookupID(id)
+	if err != nil {
+		return objectPurge{}, err
+	}
+	return objectPurge{state.FindPurgeEpoch(record), state.Members.HasFormat(2) && record.Path != ""}, nil
+}
+
+// isPinVoid reports whether purge ignores a pin with lastValidEpoch. An object whose receipt still counts is deleted when its pin expires.
+// A later upload whose epochs a recovery has skipped may be a lost save.
+func (c *collector) isPinVoid(state *ledger.State, purge objectPurge, lastValidEpoch uint64) bool {
+	if purge.voidsReceipts && lastValidEpoch <= c.config.Policy.MaxReceiptEpoch(purge.epoch-1) {
 		return true
 	}
 	return lastValidEpoch <= state.Header.Epoch && !state.Members.BaseEpochs.IsSkipped(lastValidEpoch, state.Header.Epoch)
@@ -54,17 +60,17 @@ func (c *collector) deletePurgedBatch(ids []content.ID) error {
 	if state.Members.AdminRevision == 0 { // Every purge advances the revision.
 		return nil
 	}
-	idsByPurgeEpoch := map[uint64][]content.ID{}
+	idsByPurge := map[objectPurge][]content.ID{}
 	for _, id := range ids {
-		if purgeEpoch, err := c.findPurgeEpoch(state, id); err != nil {
+		if purge, err := c.findPurge(state, id); err != nil {
 			return err
-		} else if purgeEpoch != 0 {
-			idsByPurgeEpoch[purgeEpoch] = append(idsByPurgeEpoch[purgeEpoch], id)
+		} else if purge.epoch != 0 {
+			idsByPurge[purge] = append(idsByPurge[purge], id)
 		}
 	}
 	var errs []error
-	for purgeEpoch, purged := range idsByPurgeEpoch {
-		isVoid := func(pin objectstore.PinEpochs) bool { return c.isPinVoid(state, purgeEpoch, pin.LastValidEpoch) }
+	for purge, purged := range idsByPurge {
+		isVoid := func(pin objectstore.PinEpochs) bool { return c.isPinVoid(state, purge, pin.LastValidEpoch) }
 		errs = append(errs, c.losses.afterRemoval(c.store.RemoveVoided(purged, isVoid, c.guardDeletion(c.isExpired, true))))
 	}
 	return errors.Join(errs...)
@@ -77,8 +83,8 @@ func (c *collector) cancelPurgedWrites() error {
 		return nil
 	}
 	return c.store.CancelWrites(func(id content.ID, lastValidEpoch uint64) (bool, error) {
-		purgeEpoch, err := c.findPurgeEpoch(state, id)
-		return purgeEpoch != 0 && c.isPinVoid(state, purgeEpoch, lastValidEpoch), err
+		purge, err := c.findPurge(state, id)
+		return purge.epoch != 0 && c.isPinVoid(state, purge, lastValidEpoch), err
 	})
 }
 

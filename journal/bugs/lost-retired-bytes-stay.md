@@ -1,0 +1,11 @@
+# Bytes that a lost history added and retired stayed for good
+
+**Found by** a model tester. After the merge and the retention period, a mirror still stored such a file, and no purge could name it.
+
+**Cause.** Only an expired pin deletes an object that the ledger lacks, and that of the upload had ended with its certificate.
+
+**Fix.** The merge marks such content. A server that releases an abandoned ledger writes an expired pin for it.
+
+**Test.** `TestReleaseDeletesWhatALostHistoryHasRetired`.
+
+**Cost.** None. The bytes go when the retention period after the recovery ends, and still no purge can name them earlier.
