@@ -12,7 +12,7 @@ The planner edits a copy of each changed path in memory, for all histories, and 
 | Several ledgers | One for each command; oldest first; latest first | Latest first. It was the archive when the others were lost, so their changes conflict with it, and no planned version is ever ended again |
 | A retired version whose name gets another file | A new certified rule; retire first; replace first | Voters allow one operation for each prior version, and count a retired file as still in the way. Replacing first keeps every listing whole. The retirement follows one epoch later, so a path that became a directory answers 404 and not 410 |
 | Recognizing the versions that a merge added | One row for each, as before; one row for each commit | A publication has at most 16,384 hashes. A stage's commit is alone in its epoch, so one row names them all. Every merge therefore uses a stage. The old rows are still read |
-| Whose retirement is it, if both histories have it? | Counts of versions, as before; a new mark; the reason | Counts revived content. A mark misses the archives that the earlier release left half merged. A merge copies the reason, so another reason is the archive's own decision. The same reason is undecided |
+| Whose retirement is it, if both histories have it? | Counts of versions, as before; the reason, which a merge copies; the commit's mark | Counts revived content. With the reason alone, a tester's 250 random histories broke the rules 4 times under `--overwrite /`, since its commands all had one reason. The mark misses the archives that the earlier release left half merged. So the mark decides, and the reason only for a ledger that this release did not abandon. In a mesh with both releases, merge beside the server on which the merge had failed |
 | Which directory has changed? | The parent; any common directory but the root | The latter. A new array in a republished Zarr store has an unchanged parent. A false alarm costs one flag |
 | A change during the upload | A precondition on every path; planning again | The first would starve beside any writer. The command plans again before the commit, and only the directories that it found unchanged are a precondition. A retirement at another path in the last round trip counts as later than the merge |
 

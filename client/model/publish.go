@@ -53,7 +53,7 @@ type MergeResult struct {
 type UndecidedChange struct {
 	Path string `json:"path"`
 	// Change is "replaced", "deleted" or "retired"; "added", to a top-level directory that the archive has changed; or "republished",
-	// if the archive has retired the content with the same reason as the lost history, which still has it.
+	// if an earlier merge has retired content that the lost history still has.
 	Change string `json:"change"`
 }
 

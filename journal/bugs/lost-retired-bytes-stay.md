@@ -8,4 +8,4 @@
 
 **Test.** `TestReleaseDeletesWhatALostHistoryHasRetired`.
 
-**Cost.** None. The bytes go when the retention period after the recovery ends, and still no purge can name them earlier.
+**Cost.** None. The bytes go like those of a failed upload: 17 hours after the release, and not before the retention period after the recovery ends. No purge can name them earlier. The tester's script waits less, and ran as a copy with a shorter lifetime of pins.

@@ -190,7 +190,7 @@ func (m *historyMerge) confirmPlan(ctx context.Context, fetched merge.FilePlan) 
 	if err != nil {
 		return nil, err
 	}
-	if len(plan.Undecided) > 0 || plan.CommitMark != fetched.CommitMark || !slices.Equal(plan.Operations, fetched.Operations) || !slices.Equal(plan.LaterRetirements, fetched.LaterRetirements) {
+	if len(plan.Undecided) > 0 || plan.CommitNumber != fetched.CommitNumber || !slices.Equal(plan.Operations, fetched.Operations) || !slices.Equal(plan.LaterRetirements, fetched.LaterRetirements) {
 		return nil, errPlanOutdated
 	}
 	ranges := slicemap.Convert(plan.UnchangedDirectories, manifest.NewDirectoryRange)

@@ -18,7 +18,7 @@ func PlanFiles(archive History, lost []History, choices Choices) (FilePlan, erro
 	for _, epoch := range commitEpochs {
 		p.isCommitEpoch[epoch] = true
 	}
-	p.plan.CommitMark = hashCommit(len(commitEpochs))
+	p.plan.CommitNumber = len(commitEpochs)
 	for index, history := range lost {
 		(&historyPlanner{planner: p, lost: history, commitEpoch: p.findMark(archive.Table, hashCommittedHistory(history))}).planHistory(slices.Concat([]History{archive}, lost[:index], lost[index+1:]))
 	}
@@ -127,8 +127,7 @@ type pathChange uint8
 const (
 	notChanged pathChange = iota
 	changedByLost
-	// retiredByBoth is a retirement with the same reason in both. A publisher may have decided it again, or
-	// a merge of the first release of format 4 may have repeated it and then failed.
+	// retiredByBoth is a retirement with the same reason in both, which a half merge or a publisher has repeated.
 	retiredByBoth
 	changedByBoth
 )
@@ -143,7 +142,7 @@ func (p *historyPlanner) classifyChange(lost, kept history) pathChange {
 	case p.hasPublishedVersion(lost, kept):
 	case current.Object == prior.Object:
 		return changedByLost
-	case !exists(current) && prior.IsRetired() && shared.SupersededEpoch == 0 && shared.Reason == prior.Reason:
+	case p.lost.MayBeHalfMerged && !exists(current) && prior.IsRetired() && shared.SupersededEpoch == 0 && shared.Reason == prior.Reason:
 		return retiredByBoth
 	}
 	return changedByBoth

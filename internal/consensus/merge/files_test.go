@@ -26,8 +26,8 @@ type branch struct {
 	*changesettest.MemoryState
 	// baseEpoch is the last one that a fork shares with the branch that it first left.
 	baseEpoch uint64
-	// reason is that of its retirements.
-	reason string
+	// mayBeHalfMerged is that field of its [History].
+	mayBeHalfMerged bool
 }
 
 func (b branch) tryApply(operations ...changeset.Operation) error {
@@ -58,10 +58,10 @@ func (b branch) tryStep(step string) error {
 	case '-':
 		return b.tryApply(changesettest.Delete(b.Tree, path[1:]))
 	case '!':
-		return b.tryApply(changesettest.Retire(b.Tree, path[1:], b.reason))
+		return b.tryApply(changesettest.Retire(b.Tree, path[1:], "test"))
 	case '<':
 		first := new(treeReader).readHistory(b.Tree, path[1:]).find(func(entry manifest.Entry) bool { return !entry.IsRetired() })
-		return b.tryApply(changesettest.RetireVersion(first, b.reason))
+		return b.tryApply(changesettest.RetireVersion(first, "test"))
 	default:
 		return b.tryApply(changesettest.Put(b.Tree, path, []byte(data)))
 	}
@@ -78,13 +78,13 @@ func (b branch) applySteps(steps string) branch {
 func (b branch) fork(skippedEpochCount uint64) branch {
 	copied := *b.MemoryState
 	copied.Header.Epoch += skippedEpochCount
-	return branch{b.T, &copied, cmp.Or(b.baseEpoch, b.Header.Epoch), fmt.Sprint("reason ", copied.Header.Epoch/100)}
+	return branch{b.T, &copied, cmp.Or(b.baseEpoch, b.Header.Epoch), false}
 }
 
 var overwriteAll = Choices{Overwrite: []string{""}}
 
 func (b branch) toHistory(afterEpoch uint64) History {
-	return History{Tree: b.Tree, Table: b.Table, HeaderHash: b.Header.Hash(), SharedEpoch: min(b.baseEpoch, afterEpoch), AfterEpoch: afterEpoch}
+	return History{Tree: b.Tree, Table: b.Table, HeaderHash: b.Header.Hash(), SharedEpoch: min(b.baseEpoch, afterEpoch), AfterEpoch: afterEpoch, MayBeHalfMerged: b.mayBeHalfMerged}
 }
 
 func (b branch) planMerge(choices Choices, lost ...History) FilePlan {
@@ -156,7 +156,7 @@ func (b branch) describe(isSelected func(manifest.Entry) bool) string {
 func selectAll(manifest.Entry) bool { return true }
 
 func newBranch(t *testing.T, steps string) branch {
-	return branch{T: t, MemoryState: changesettest.NewMemoryState(testArchive.Genesis), reason: "reason 0"}.applySteps(steps)
+	return branch{T: t, MemoryState: changesettest.NewMemoryState(testArchive.Genesis)}.applySteps(steps)
 }
 
 func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
@@ -183,6 +183,7 @@ func TestMergeRepeatsOnlyUnopposedChanges(t *testing.T) {
 		{"deletion of a replaced file", "-a", "a=2", "-a=0 a=2", 1},
 		{"replacement of a path that was changed back", "a=1", "a=2 a=0", "-a=0 -a=2 a=0 recovered/epoch-2/a=1", 1},
 		{"retirement and a new version of a deleted path", "!a a=1", "-a", "!a=0 recovered/epoch-3/a=1", 1},
+		{"retirement and a new version of a retired path", "!a a=1", "!a", "!a=0 recovered/epoch-3/a=1", 1},
 		{"retired file becomes a directory", "!a a/b=1", "", "!a=0 a/b=1", 0},
 		{"file becomes a directory", "-a a/b=1", "", "-a=0 a/b=1", 0},
 		{"file against a directory", "b=1", "b/c=2", "a=0 b/c=2 recovered/epoch-2/b=1", 1},
@@ -413,7 +414,8 @@ func TestMergeCompletesAFailedMergeOfAnEarlierRelease(t *testing.T) {
 	for lostSteps, expected := range map[string]string{"!a a=0": "!a=0 a=0", "b=0 !a": "!a=0 b=0"} {
 		base := newBranch(t, "a=0")
 		lost, archive := base.fork(0).applySteps(lostSteps), base.fork(100)
-		require.NoError(t, archive.tryApply(changesettest.Retire(archive.Tree, "a", lost.reason)))
+		archive.applySteps("!a")
+		lost.mayBeHalfMerged = true
 		require.Equal(t, "undecidedCount without a choice", len(archive.merge(lost, base.Header.Epoch, Choices{}).Undecided), 1)
 		archive.merge(lost, base.Header.Epoch, overwriteAll)
 		require.Equal(t, "versions", archive.describe(selectAll), expected)
@@ -473,13 +475,13 @@ func TestHeadersFollowTheLastOperation(t *testing.T) {
 	base := newBranch(t, "a=0")
 	plan := Plan{FilePlan: base.fork(100).planMerge(overwriteAll, base.fork(0).applySteps("!a a=1").toHistory(base.Header.Epoch))}
 	for number := range changeset.MaxMergedHashCount + 1 {
-		plan.HeaderHashes = append(plan.HeaderHashes, hashCommit(number+1))
+		plan.HeaderHashes = append(plan.HeaderHashes, hashCommit(number+2))
 	}
 	var counts [][2]int
 	for step, getRest, exists := plan.SplitFirstStep(); exists; step, getRest, exists = getRest(200).SplitFirstStep() {
 		counts = append(counts, [2]int{len(step.Operations), len(step.Hashes)})
 	}
-	if expected := [][2]int{{1, 2}, {1, changeset.MaxMergedHashCount}, {0, 1}}; !slices.Equal(counts, expected) {
+	if expected := [][2]int{{1, 2}, {1, changeset.MaxMergedHashCount}, {0, 2}}; !slices.Equal(counts, expected) {
 		t.Errorf("operation and hash counts=%v, expected %v", counts, expected)
 	}
 }

@@ -18,6 +18,8 @@ type History struct {
 	// SharedEpoch is an epoch of a lost history that the archive has too, and AfterEpoch the last one whose changes need no merge.
 	// Either is 0 if it is unknown.
 	SharedEpoch, AfterEpoch uint64
+	// MayBeHalfMerged means that the first release of format 4 may have begun its merge. That repeated the retirements without a mark, and could then fail.
+	MayBeHalfMerged bool
 	// Skipped is the result of [ListSkipped].
 	Skipped []manifest.Entry
 }

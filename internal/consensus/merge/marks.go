@@ -13,7 +13,7 @@ import (
 const markPrefix = "m"
 
 // hashCommit returns the mark of the commit of the merge with number, counted from 0. The commit of a stage
-// is the only change of its epoch, so one row identifies all versions that the merge has added.
+// is the only change of its epoch, so one row identifies all versions that it has added or retired.
 func hashCommit(number int) signing.Hash {
 	return signing.HashBytes("merge-commit/1", binary.BigEndian.AppendUint64(nil, uint64(number)))
 }

@@ -33,9 +33,9 @@ type Undecided struct {
 // FilePlan is every change of files that a merge makes. Apply nothing while one is Undecided.
 type FilePlan struct {
 	Undecided []Undecided `json:"undecided"`
-	// Operations, in ascending order of their prior keys, are committed in one stage, together with CommitMark.
-	Operations []changeset.Operation `json:"operations"`
-	CommitMark signing.Hash          `json:"commit_mark"`
+	// Operations, in ascending order of their prior keys, are committed in one stage. CommitNumber counts the earlier commits of merges.
+	Operations   []changeset.Operation `json:"operations"`
+	CommitNumber int                   `json:"commit_number"`
 	// LaterRetirements follow the commit, in the same order. The commit replaces or deletes those of their versions that are live,
 	// since no epoch can both retire a version and give its path, or its directory, to another file.
 	LaterRetirements []changeset.Operation `json:"later_retirements"`
@@ -104,8 +104,8 @@ type Step struct {
 // No header is recorded before the last operation, since a server then releases its ledger.
 func (p Plan) SplitFirstStep() (step Step, getRest func(epoch uint64) Plan, exists bool) {
 	step.Operations = p.Operations
-	if slices.ContainsFunc(p.Operations, func(operation changeset.Operation) bool { return operation.Kind.HasObject() }) {
-		step.Hashes = append(step.Hashes, p.CommitMark)
+	if len(p.Operations) > 0 {
+		step.Hashes, p.CommitNumber = append(step.Hashes, hashCommit(p.CommitNumber)), p.CommitNumber+1
 	}
 	takeHashes := func(hashes []signing.Hash) []signing.Hash {
 		count := min(len(hashes), changeset.MaxMergedHashCount-len(step.Hashes))

@@ -39,7 +39,7 @@ func ListSkipped(lost, archive History, isStored func(content.Object) (bool, err
 	return skipped, reader.err
 }
 
-// CountCommits returns the number of merges that have saved files in the history of table.
+// CountCommits returns the number of commits of merges in the history of table.
 func CountCommits(table manifest.Table) (int, error) {
 	var reader treeReader
 	epochs := reader.listCommitEpochs(table)

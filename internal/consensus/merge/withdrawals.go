@@ -13,7 +13,7 @@ type withdrawal uint8
 const (
 	notWithdrawn withdrawal = iota
 	// maybeWithdrawn is a retirement that the lost history has too, with the same reason, while it still has the content.
-	// An earlier merge may have repeated it, or a publisher may have decided it again.
+	// An earlier merge has or may have made it, for this history or for another.
 	maybeWithdrawn
 	withdrawn
 )
@@ -81,6 +81,7 @@ func (p *historyPlanner) indexContents(paths []string) lostContents {
 // at a path where it has not saved them again, and at every path if it has no readable version of them.
 func (p *historyPlanner) findWithdrawals(other History, contents lostContents) {
 	isReadable, byObject := map[content.Object]bool{}, map[content.Object]withdrawal{}
+	commitEpochs := p.listCommitEpochs(other.Table)
 	p.scanHistories(other.Tree, func(versions history) {
 		for index, version := range versions {
 			if !contents.isSaved[version.Object] {
@@ -90,7 +91,7 @@ func (p *historyPlanner) findWithdrawals(other History, contents lostContents) {
 				isReadable[version.Object] = true
 				continue
 			}
-			kind := p.classifyRetirement(version, contents)
+			kind := p.classifyRetirement(version, contents, slices.Contains(commitEpochs, version.RetiredEpoch))
 			byObject[version.Object] = max(byObject[version.Object], kind)
 			if !versions[index:].hasReadable(version.Object) {
 				p.addWithdrawal(withdrawalKey{version.Path, version.Object}, kind)
@@ -120,14 +121,14 @@ func (p *historyPlanner) addWithdrawal(key withdrawalKey, kind withdrawal) {
 }
 
 // classifyRetirement takes a retired version of another history.
-func (p *historyPlanner) classifyRetirement(version manifest.Entry, contents lostContents) withdrawal {
+func (p *historyPlanner) classifyRetirement(version manifest.Entry, contents lostContents, isByMerge bool) withdrawal {
 	shared := p.readHistory(p.lost.Tree, version.Path).findShared(version)
 	switch {
 	case version.PurgedEpoch > p.lost.SharedEpoch && version.PurgedEpoch != shared.PurgedEpoch:
 		return withdrawn
 	case version.RetiredEpoch == shared.RetiredEpoch:
 		return notWithdrawn
-	case slices.Contains(contents.reasons[version.Object], version.Reason):
+	case (isByMerge || p.lost.MayBeHalfMerged) && slices.Contains(contents.reasons[version.Object], version.Reason):
 		return maybeWithdrawn
 	}
 	return withdrawn

@@ -16,6 +16,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/objectstore"
 )
 
+// markedMergesFileName is an empty file in each ledger that was abandoned by a release whose merges mark their retirements.
+const markedMergesFileName = "marked-merges"
+
 // abandonLedger sets the ledger aside, with the pins and the backup, which may be the only intact copy of its history. The backup, the
 // voting state and the damaged ledgers that the anchor does not confirm may belong to the same branch, and go first: after a crash,
 // the anchor or the next import shows again that the ledger is obsolete. Restart tolerates a lost voting state.
@@ -41,6 +44,7 @@ func (n *node) abandonLedger() error {
 		err = objectstore.MovePins(n.config.DataDirectory, filepath.Join(n.getLedgerDirectory().Path, abandonedPinsName))
 	}
 	if err == nil {
+		_ = os.WriteFile(filepath.Join(n.getLedgerDirectory().Path, markedMergesFileName), nil, 0o644) // Without it, a merge asks for more choices.
 		_, err = n.getLedgerDirectory().SetAside(ledger.ReasonAbandoned)
 	}
 	return err

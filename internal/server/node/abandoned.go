@@ -58,14 +58,14 @@ func (a *abandonedLedgers) planMerge(ctx context.Context, archive mergeTarget, c
 	if err != nil {
 		return merge.Plan{}, err
 	}
-	var readable []*ledger.Ledger
+	var readable []lostLedger
 	var unreadable []string
 	for _, path := range paths {
 		lost, err := a.openLostLedger(ctx, path)
 		if err == nil {
 			defer func() { _ = lost.Close() }() // It is read-only.
 			if err = checkReadable(lost.Current()); err == nil {
-				readable, err = append(readable, lost.Ledger), lost.checkComplete(archive.Current())
+				readable, err = append(readable, lost), lost.checkComplete(archive.Current())
 			}
 		}
 		if err != nil {
@@ -99,7 +99,7 @@ func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archi
 	if err := lost.checkComplete(archive.Current()); err != nil {
 		return lost, false, err
 	}
-	isRedundant, err = isLedgerRedundant(lost.Ledger, archive)
+	isRedundant, err = isLedgerRedundant(lost, archive)
 	if err != nil && checkReadable(lost.Current()) != nil { // It can then supply no skipped file either.
 		isMerged, _ := lost.isMerged(archive.Current()) // It is false after an error.
 		return lost, isMerged, err
@@ -177,7 +177,7 @@ func (a *abandonedLedgers) releaseLedger(path string, restorePins func(directory
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	err := restorePins(filepath.Join(path, abandonedPinsName))
-	for _, name := range []string{abandonedPinsName, backupName, rebuiltLedgerName, rebuiltLedgerName + unfinishedSuffix, generationFileName} {
+	for _, name := range []string{abandonedPinsName, backupName, rebuiltLedgerName, rebuiltLedgerName + unfinishedSuffix, generationFileName, markedMergesFileName} {
 		if err == nil {
 			err = os.RemoveAll(filepath.Join(path, name))
 		}

@@ -27,16 +27,16 @@ func (s *Services) getMergeTarget() mergeTarget {
 }
 
 // compareLedgers plans the merge of all of abandoned into archive.
-func compareLedgers(abandoned []*ledger.Ledger, archive mergeTarget, choices merge.Choices) (plan merge.Plan, err error) {
+func compareLedgers(abandoned []lostLedger, archive mergeTarget, choices merge.Choices) (plan merge.Plan, err error) {
 	state := archive.Current()
 	kept := merge.History{Tree: state.Tree, Table: state.Table}
 	plan.Epoch = state.Header.Epoch
-	abandoned = slices.SortedFunc(slices.Values(abandoned), func(a, b *ledger.Ledger) int { return cmp.Compare(b.Current().Header.Epoch, a.Current().Header.Epoch) })
+	abandoned = slices.SortedFunc(slices.Values(abandoned), func(a, b lostLedger) int { return cmp.Compare(b.Current().Header.Epoch, a.Current().Header.Epoch) })
 	var histories []merge.History
 	trees, isCovered := []manifest.Tree{state.Tree}, map[signing.Hash]bool{}
 	for _, lost := range abandoned {
 		history, hashes, err := listUnmergedHashes(lost.Current(), state, isCovered)
-		if err == nil {
+		if history.MayBeHalfMerged = lost.mayBeHalfMerged; err == nil {
 			history.Skipped, err = merge.ListSkipped(history, kept, archive.isStored)
 		}
 		if trees = append(trees, history.Tree); err != nil {
@@ -44,7 +44,7 @@ func compareLedgers(abandoned []*ledger.Ledger, archive mergeTarget, choices mer
 		} else if len(hashes)+len(history.Skipped) == 0 {
 			continue
 		}
-		changes, err := listOtherChanges(lost, history.AfterEpoch, state)
+		changes, err := listOtherChanges(lost.Ledger, history.AfterEpoch, state)
 		if err != nil {
 			return plan, err
 		}
@@ -82,14 +82,14 @@ func compareLedgers(abandoned []*ledger.Ledger, archive mergeTarget, choices mer
 
 // isLedgerRedundant guards the deletion of abandoned. Either target has merged it, and has skipped no file that this server can supply,
 // or no unmerged epoch of it has changed anything.
-func isLedgerRedundant(abandoned *ledger.Ledger, target mergeTarget) (bool, error) {
+func isLedgerRedundant(abandoned lostLedger, target mergeTarget) (bool, error) {
 	archive := target.Current()
 	history, hashes, err := listUnmergedHashes(abandoned.Current(), archive, nil)
 	if err != nil {
 		return false, err
 	}
 	if history.AfterEpoch > history.SharedEpoch {
-		if plan, err := compareLedgers([]*ledger.Ledger{abandoned}, target, merge.Choices{}); err != nil || len(plan.Operations)+len(plan.Undecided) > 0 {
+		if plan, err := compareLedgers([]lostLedger{abandoned}, target, merge.Choices{}); err != nil || len(plan.Operations)+len(plan.Undecided) > 0 {
 			return false, err
 		}
 	}
@@ -97,7 +97,7 @@ func isLedgerRedundant(abandoned *ledger.Ledger, target mergeTarget) (bool, erro
 		return true, nil
 	}
 	marks, marksErr := merge.ListLostMarks(history, archive.Table)
-	changes, changesErr := listOtherChanges(abandoned, history.AfterEpoch, archive)
+	changes, changesErr := listOtherChanges(abandoned.Ledger, history.AfterEpoch, archive)
 	hasChange, err := merge.HasLostChange(history, archive.Tree)
 	return !hasChange && len(marks)+len(changes) == 0, errors.Join(err, marksErr, changesErr)
 }

@@ -28,6 +28,8 @@ type lostLedger struct {
 	last certificate.Header
 	// openErr is that of the original or of its backup, which may then have epochs after last.
 	openErr error
+	// mayBeHalfMerged is that field of [merge.History].
+	mayBeHalfMerged bool
 	// withdrawn is the result of [merge.ListWithdrawn] at the last inspection.
 	withdrawn []content.ID
 }
@@ -58,6 +60,8 @@ func checkReadable(state *ledger.State) error {
 
 // openLostLedger opens the abandoned ledger at path, or what its backup makes of it. The caller holds the mutex.
 func (a *abandonedLedgers) openLostLedger(ctx context.Context, path string) (lost lostLedger, _ error) {
+	_, err := os.Stat(filepath.Join(path, markedMergesFileName))
+	lost.mayBeHalfMerged = err != nil
 	original, err := ledger.OpenReadOnly(path, a.genesis, a.options)
 	if lost.openErr = err; err == nil {
 		lost.Ledger, lost.last = original, original.Current().Header

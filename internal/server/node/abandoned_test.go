@@ -158,7 +158,7 @@ func TestMergeOfAnOlderHolderKeepsARetirement(t *testing.T) {
 	if plan := planLedgers(t, archive, older); len(plan.Operations) != 1 {
 		t.Fatalf("before the merge: plan=%+v, expected the lost save", plan)
 	}
-	if isRedundant, err := isLedgerRedundant(newer.Ledger, newMergeTarget(archive.Ledger)); isRedundant || err != nil {
+	if isRedundant, err := isLedgerRedundant(lostLedger{Ledger: newer.Ledger}, newMergeTarget(archive.Ledger)); isRedundant || err != nil {
 		t.Fatalf("isLedgerRedundant = %t, %v for the only record of a retirement", isRedundant, err)
 	}
 	if plan := planLedgers(t, archive, older, newer); len(plan.Operations) != 0 || len(plan.LastEpochs) != 1 {
@@ -169,7 +169,7 @@ func TestMergeOfAnOlderHolderKeepsARetirement(t *testing.T) {
 		t.Fatalf("plan=%+v, expected no operation and 7 headers", plan)
 	}
 	recordMerge(archive, plan)
-	if isRedundant, err := isLedgerRedundant(older.Ledger, newMergeTarget(archive.Ledger)); !isRedundant || err != nil || len(planLedgers(t, archive, older).LastEpochs) > 0 {
+	if isRedundant, err := isLedgerRedundant(lostLedger{Ledger: older.Ledger}, newMergeTarget(archive.Ledger)); !isRedundant || err != nil || len(planLedgers(t, archive, older).LastEpochs) > 0 {
 		t.Errorf("after the merge: isLedgerRedundant = %t, %v; expected nothing to merge", isRedundant, err)
 	}
 }
@@ -195,6 +195,20 @@ func TestReleaseDeletesWhatALostHistoryHasRetired(t *testing.T) {
 	}
 }
 
+func TestOnlyALedgerOfAnEarlierReleaseMayBeHalfMerged(t *testing.T) {
+	t.Parallel()
+	m := createMachine(t)
+	m.editLedger(publishLostSave)
+	m.abandonFork(t, func(l *ledgertest.Ledger) { l.Retire("test", "lost"); publishLostSave(l) })
+	m.editLedger(func(l *ledgertest.Ledger) { l.Retire("test", "lost") })
+	for undecidedCount := range 2 {
+		if plan, err := m.planAtStart(t); err != nil || len(plan.Undecided) != undecidedCount || len(plan.LeftRetired) != 1-undecidedCount {
+			t.Errorf("plan=%+v err=%v, expected undecidedCount=%d", plan, err, undecidedCount)
+		}
+		m.require(os.RemoveAll(m.joinPath("data", "ledger.abandoned-1", markedMergesFileName)))
+	}
+}
+
 func TestLedgerWithASkippedFileStaysOnItsHolder(t *testing.T) {
 	archive := ledgertest.Open(t, soleArchive)
 	archive.Advance()
@@ -205,7 +219,7 @@ func TestLedgerWithASkippedFileStaysOnItsHolder(t *testing.T) {
 	plan.FilePlan = plan.OmitObjects(func(content.Object) bool { return true })
 	recordMerge(archive, plan)
 	for _, isStored := range []bool{false, true} {
-		isRedundant, err := isLedgerRedundant(lost.Ledger, mergeTarget{archive.Ledger, func(content.Object) (bool, error) { return isStored, nil }})
+		isRedundant, err := isLedgerRedundant(lostLedger{Ledger: lost.Ledger}, mergeTarget{archive.Ledger, func(content.Object) (bool, error) { return isStored, nil }})
 		if isRedundant == isStored || err != nil {
 			t.Errorf("isStored=%t: isLedgerRedundant = %t, %v", isStored, isRedundant, err)
 		}
@@ -214,7 +228,7 @@ func TestLedgerWithASkippedFileStaysOnItsHolder(t *testing.T) {
 
 func planLedgers(t *testing.T, archive *ledgertest.Ledger, lost ...*ledgertest.Ledger) merge.Plan {
 	t.Helper()
-	plan, err := compareLedgers(slicemap.Convert(lost, func(l *ledgertest.Ledger) *ledger.Ledger { return l.Ledger }), newMergeTarget(archive.Ledger), merge.Choices{})
+	plan, err := compareLedgers(slicemap.Convert(lost, func(l *ledgertest.Ledger) lostLedger { return lostLedger{Ledger: l.Ledger} }), newMergeTarget(archive.Ledger), merge.Choices{})
 	require.NoError(t, err)
 	return plan
 }
@@ -239,7 +253,7 @@ func TestMergeOfALostMergeKeepsItsRetirement(t *testing.T) {
 	second := archive.Fork()
 	recordMerge(second, planLedgers(t, second, newer))
 	archive.Recover(certificate.Record{Generation: 2})
-	if isRedundant, err := isLedgerRedundant(second.Ledger, newMergeTarget(archive.Ledger)); isRedundant || err != nil {
+	if isRedundant, err := isLedgerRedundant(lostLedger{Ledger: second.Ledger}, newMergeTarget(archive.Ledger)); isRedundant || err != nil {
 		t.Fatalf("isLedgerRedundant = %t, %v for the only record of a merge", isRedundant, err)
 	}
 	recordMerge(archive, planLedgers(t, archive, second))
@@ -341,7 +355,7 @@ func TestLostChangeOfMembersIsListedAfterLaterChanges(t *testing.T) {
 	for _, address := range []string{"https://first.example", "https://second.example"} {
 		applyChange(archive, membership.Change{Kind: membership.SetAddress, Address: address})
 	}
-	isRedundant, err := isLedgerRedundant(lost.Ledger, newMergeTarget(archive.Ledger))
+	isRedundant, err := isLedgerRedundant(lostLedger{Ledger: lost.Ledger}, newMergeTarget(archive.Ledger))
 	if actual := strings.Join(planLedgers(t, archive, lost).OtherChanges, "\n"); err != nil || isRedundant || !strings.Contains(actual, "lost.example") || !strings.Contains(actual, key.String()) {
 		t.Errorf("otherChanges=%q err=%v, expected the address and the publisher", actual, err)
 	}
