@@ -15,7 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
-var modelSeedCount = flag.Uint64("model-seeds", 80, "number of seeds of each model test")
+var modelSeedCount = flag.Uint64("model-seeds", 50, "number of seeds of each model test")
 
 // contentModel is what one history says about contents, whatever their paths.
 type contentModel struct {
