@@ -119,7 +119,7 @@ func requireNoRepeatedBytes(t *testing.T, itemCount int, size, copyCount int64) 
 				batch.FetchProgress = nil
 			}
 			err := batch.Run(t.Context(), acceptReceipts)
-			if actual, limit := mesh.totalReadBytes.Load(), copyCount*int64(itemCount)*size+int64(itemCount)*size/4; err != nil || actual > limit {
+			if actual, limit := mesh.totalReadBytes.Load(), copyCount*int64(itemCount)*size*5/4; err != nil || actual > limit {
 				t.Errorf("size=%d reportsProgress=%t: Run = %v after byteCount=%d, expected at most %d", size, reportsProgress, err, actual, limit)
 			}
 		})

@@ -191,8 +191,8 @@ func (r *router) listWaitingServers(index int) []placement.ServerIndex {
 // linkHolders makes holders a tree behind origins: those that its quorum needs first, and then by link and distance. Each gets its parent as its first source, and
 // then the others, since any of them may become the feeder. Once the item has a receipt, each reads from an origin.
 //
-// Jobs that read small items from each other could fill their windows with requests that wait in a cycle. So a needed
-// job reads those from a push, and a spare one from a push or a needed job.
+// So does each holder of a small item. Jobs that read those from each other would fill their windows with requests
+// that wait, even in a cycle. See journal/bugs/relay-jobs-wait-for-each-other.md.
 func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex) {
 	needed, spare := divideHolders(r, index, holders, r.rule.OperatorCount-len(origins))
 	for _, group := range [][]placement.ServerIndex{needed, spare} { // They are parts of holders.
@@ -205,12 +205,8 @@ func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex
 	for position, server := range holders {
 		var sources []uint32
 		candidates, upstream := slices.Concat(origins, successors), origins
-		switch {
-		case len(r.states[index].signerServers) > 0:
-		case !isSmall:
+		if len(r.states[index].signerServers) == 0 && !isSmall {
 			upstream = slices.Concat(origins, holders[:position])
-		case position >= len(needed):
-			upstream = slices.Concat(origins, needed)
 		}
 		if len(upstream) > 0 {
 			candidates = slices.Insert(candidates, 0, r.selectParent(server, upstream))

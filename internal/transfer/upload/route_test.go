@@ -97,14 +97,11 @@ func routeBatch(serverCount int, sizes ...int64) assignment {
 	return a
 }
 
-// countIndirectCopies counts the copies of jobs whose first source has the item in none of parents.
-func countIndirectCopies(jobs map[placement.ServerIndex]*transfer, parents ...map[placement.ServerIndex]*transfer) (copyCount int) {
-	for _, job := range jobs {
+// countIndirectCopies counts the copies whose first source has no push of the item.
+func countIndirectCopies(a assignment) (copyCount int) {
+	for _, job := range listJobs(a) {
 		for position, index := range job.itemIndexes {
-			if !slices.ContainsFunc(parents, func(transfers map[placement.ServerIndex]*transfer) bool {
-				parent := transfers[placement.ServerIndex(job.sources[position][0])]
-				return parent != nil && slices.Contains(parent.itemIndexes, index)
-			}) {
+			if push := a.pushes[placement.ServerIndex(job.sources[position][0])]; push == nil || !slices.Contains(push.itemIndexes, index) {
 				copyCount++
 			}
 		}
@@ -115,12 +112,12 @@ func countIndirectCopies(jobs map[placement.ServerIndex]*transfer, parents ...ma
 // A request for small objects spans the batch, so jobs that read them from each other could fill their windows and wait in a cycle.
 func TestJobsWithSmallObjectsNeverWaitForEachOther(t *testing.T) {
 	for _, serverCount := range []int{7, 28, 60} {
-		for size, expectsTwoLevels := range map[int64]bool{minRequestBytes: true, maxSharedRequestBytes - 1: true, maxSharedRequestBytes: false} {
+		for size, expectsFeederOnly := range map[int64]bool{minRequestBytes: true, maxSharedRequestBytes - 1: true, maxSharedRequestBytes: false} {
 			a := routeBatch(serverCount, slices.Repeat([]int64{size}, 1000)...)
-			indirectCount := countIndirectCopies(a.relays, a.pushes) + countIndirectCopies(a.spareRelays, a.pushes, a.relays)
-			if len(a.relays) != serverCount || (indirectCount == 0) != expectsTwoLevels {
-				t.Errorf("serverCount=%d size=%d: jobCount=%d read indirectCount=%d copies from a job of their own kind, expectsTwoLevels=%t",
-					serverCount, size, len(a.relays), indirectCount, expectsTwoLevels)
+			indirectCount := countIndirectCopies(a)
+			if len(a.relays) != serverCount || (indirectCount == 0) != expectsFeederOnly {
+				t.Errorf("serverCount=%d size=%d: jobCount=%d read indirectCount=%d copies from another job, expectsFeederOnly=%t",
+					serverCount, size, len(a.relays), indirectCount, expectsFeederOnly)
 			}
 		}
 	}
