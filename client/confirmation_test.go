@@ -105,7 +105,7 @@ func TestNewReaderPrefersAConfirmedAnswerToAnIsolatedServer(t *testing.T) {
 	mesh.Publish(map[string][]byte{"replaced": []byte("new")})
 	mesh.Source.Retire("obsolete", "retired")
 	open := func() *client.Client {
-		return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL, SearchesBeforeMark: true})
+		return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
 	}
 	delayAnswers(mesh.Servers[1:]...)
 	checkMarkedRead(t, open(), "replaced", "new", false)
@@ -122,7 +122,7 @@ func TestSearchBeforeAMarkKeepsTheBytesOfAMeshWithoutAQuorum(t *testing.T) {
 	mesh.Publish(map[string][]byte{"file": []byte("data")})
 	isolateServers(mesh.Servers...)
 	lookupCount := countQueries(mesh.Servers, func(query protocol.Query) bool { return len(query.Paths) > 0 })
-	reader := openReader(t, mesh, client.Options{SearchesBeforeMark: true})
+	reader := openReader(t, mesh, client.Options{})
 	reader.DisableReadHedging()
 	checkMarkedRead(t, reader, "file", "data", true)
 	if actual := lookupCount.Load(); actual != 1 {
@@ -269,5 +269,22 @@ func TestNewestEpochIsSavedBeforeClose(t *testing.T) {
 	if actual := openReader(t, mesh, options).Epoch().Number; actual != expected {
 		entries, err := os.ReadDir(options.StateDirectory)
 		t.Errorf("a second client starts at epoch=%d, expected %d; the state directory has %v, %v", actual, expected, entries, err)
+	}
+}
+
+func TestCacheRefusesARetiredFileThatOnlyItsHashNames(t *testing.T) {
+	t.Parallel()
+	mesh, data := apitest.Start(t, 1), []byte("withdrawn")
+	mesh.Publish(map[string][]byte{"file": data})
+	reader, object := openReader(t, mesh, client.Options{}), content.DescribeBytes(data)
+	cache, file := newCache(t, reader, ""), client.File{BLAKE3: object.ID, SHA256: object.SHA256, Size: object.Size}
+	for _, expected := range []error{nil, client.ErrRetired} {
+		if _, err := cache.ReadFile(t.Context(), file, client.Range{}, io.Discard); !errors.Is(err, expected) {
+			t.Errorf("ReadFile: err=%v, expected %v", err, expected)
+		}
+		if expected == nil {
+			mesh.Source.Retire("consent", "file")
+			reader.ExpireCertificate()
+		}
 	}
 }

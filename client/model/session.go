@@ -29,10 +29,9 @@ type Options struct {
 	// OnUnconfirmed, if set, is called when reads begin to use an epoch that no freshness certificate
 	// covers. It must not block.
 	OnUnconfirmed func(Epoch)
-	// SearchesBeforeMark makes a lookup ask up to 8 further servers for a freshness certificate, for up to 2 s, before it
-	// returns the first unconfirmed file since the last certificate. A server that is cut off then gives no old version
-	// while others have a certificate. It is off because each new client of a mesh without a quorum would send those requests.
-	// Set it, as the mirrormesh program does, unless the caller acts on [File.IsUnconfirmed]. See journal/regressions-of-format-4.md.
+	// SearchesBeforeMark has no effect.
+	//
+	// Deprecated: every client asks further servers for a freshness certificate before it returns an unconfirmed file.
 	SearchesBeforeMark bool
 	// NoWait makes every change return once a quorum has acknowledged its epoch. Without it, the call waits up to 4 s longer,
 	// until no reader can get an unmarked answer from before the change. This client reads its own changes either way.

@@ -45,7 +45,7 @@ func (g *globalOptions) openClient(diagnostics io.Writer) (*client.Client, error
 	}
 	options := client.Options{
 		ServerURL: g.serverURL, StateDirectory: findCacheDirectory(), BusyTimeout: busyTimeout, CacheBytes: g.manifestCacheBytes,
-		NoWait: g.noWait, IsOneCommand: g.isOneCommand, SearchesBeforeMark: true, ListingName: g.listingName,
+		NoWait: g.noWait, IsOneCommand: g.isOneCommand, ListingName: g.listingName,
 	}
 	options.OnUnconfirmed = func(epoch client.Epoch) {
 		printLine(diagnostics, "warning: epoch %d is unconfirmed: the server that answered is cut off from the voters, so a later epoch may exist", epoch.Number)

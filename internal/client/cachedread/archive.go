@@ -15,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 )
 
@@ -140,6 +141,11 @@ func (a *Archive) checkChanges(ctx context.Context) {
 	epoch := a.Checkpoint().Header.Epoch
 	checkedEpoch := a.Cache.RaiseEpoch(a.ArchiveID, epoch, true)
 	if checkedEpoch >= epoch {
+		return
+	}
+	if checkedEpoch != 0 && membership.GetGeneration(checkedEpoch) != membership.GetGeneration(epoch) {
+		a.Cache.Clear() // No scan finds the files of a lost history, or starts from a skipped epoch.
+		a.Cache.RaiseEpoch(a.ArchiveID, epoch, false)
 		return
 	}
 	_, usedBytes := a.Cache.GetSpace()

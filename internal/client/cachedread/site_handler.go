@@ -74,7 +74,7 @@ func (h *siteHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	}
 	if err != nil {
 		text := err.Error()
-		if status == http.StatusBadGateway {
+		if status == http.StatusBadGateway || status == sitecache.RefusalStatus {
 			text = "no mirror has delivered" // err may name private addresses.
 		}
 		http.Error(writer, text, status)
@@ -103,35 +103,62 @@ func (h *siteHandler) serveSpans(ctx context.Context, list string, writer http.R
 		return http.StatusBadRequest, err
 	}
 	h.keepProofs()
-	files, contentLength := make([]model.File, len(spans)), int64(0)
+	answerCount := h.archive.Downloader.Statistics().AnswerCount
+	files, lookupErrors, contentLength := make([]model.File, len(spans)), make([]error, len(spans)), int64(0)
 	var lookups errgroup.Group
 	lookups.SetLimit(maxSiteLookupCount)
 	for index, span := range spans {
 		contentLength += span.ToObjectSpan().MeasureBody()
-		lookups.Go(func() (err error) {
-			if files[index], err = h.resolveSpan(ctx, span); err == nil && (len(spans) > 1 || span.Length == pieceBytes) {
+		lookups.Go(func() error {
+			files[index], lookupErrors[index] = h.resolveSpan(ctx, span)
+			if lookupErrors[index] == nil && (len(spans) > 1 || span.Length == pieceBytes) {
 				h.reader.queue.prefetchRange(files[index], span.Offset, span.Offset+span.Length)
 			}
-			return err
+			return nil
 		})
 	}
-	if err := lookups.Wait(); err != nil {
-		return http.StatusBadGateway, err
-	}
+	_ = lookups.Wait() // lookupErrors has the results.
 	writer.Header().Set("Content-Length", strconv.FormatInt(contentLength, 10))
 	bufferBytes := min(contentLength, copyBufferBytes)
 	defer h.responseCount.Add(-1)
 	if h.responseCount.Add(1) > maxCopyBufferCount {
 		bufferBytes = min(bufferBytes, blockBytes)
 	}
-	output := bufio.NewWriterSize(writer, int(bufferBytes))
+	body := &trackedWriter{Writer: writer}
+	output := bufio.NewWriterSize(body, int(bufferBytes))
 	for index, span := range spans {
-		if h.writeSpan(ctx, files[index], span.ToObjectSpan(), output) != nil {
+		if err = lookupErrors[index]; err == nil {
+			err = h.writeSpan(ctx, files[index], span.ToObjectSpan(), output)
+		}
+		if err != nil && index == 0 && !body.hasBegun {
+			return h.selectFailureStatus(err, answerCount), err
+		} else if err != nil {
 			break
 		}
 	}
 	_ = output.Flush() // The client has gone.
 	return http.StatusOK, nil
+}
+
+// selectFailureStatus tells the failure of one span from one that all would share. answerCount is that of the downloader before the attempt.
+func (h *siteHandler) selectFailureStatus(err error, answerCount int64) int {
+	_, allFailed := errors.AsType[*download.Error](err)
+	isAnswered := h.archive.Downloader.Statistics().AnswerCount != answerCount && model.RetryAfter(err) == 0
+	if errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrRetired) || (allFailed && isAnswered) {
+		return sitecache.RefusalStatus
+	}
+	return http.StatusBadGateway
+}
+
+// trackedWriter records whether the response has begun.
+type trackedWriter struct {
+	io.Writer
+	hasBegun bool
+}
+
+func (w *trackedWriter) Write(data []byte) (int, error) {
+	w.hasBegun = true
+	return w.Writer.Write(data)
 }
 
 // resolveSpan returns an error unless the manifest has the span's file, and has not retired it.

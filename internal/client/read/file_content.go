@@ -70,7 +70,14 @@ func (f *fileContent) receive() error {
 	return f.request.Receive(f)
 }
 
-// CheckNotRetired returns an error if the newest epoch is known to have retired file. As in [StreamFile], the caller has
+// isWithdrawal reports whether err, from a pinned lookup of file, forbids its bytes. A version of a skipped
+// epoch counts, since no later retirement of its content names that version.
+func isWithdrawal(err error, file model.File) bool {
+	retired, isRetired := errors.AsType[*model.RetiredError](err)
+	return (isRetired && retired.File.BLAKE3 == file.BLAKE3) || errors.Is(err, model.ErrSkippedEpoch)
+}
+
+// CheckNotRetired returns an error if the newest epoch is known to have retired or lost file. As in [StreamFile], the caller has
 // named the bytes, so a lookup that fails or exceeds maxWait does not stop the read. isAnswered is false after such a lookup, or without a necessary one.
 func CheckNotRetired(ctx context.Context, c *session.Client, file model.File, maxWait time.Duration) (isAnswered bool, _ error) {
 	request := newPinnedLookup(file)
@@ -79,6 +86,9 @@ func CheckNotRetired(ctx context.Context, c *session.Client, file model.File, ma
 		ctx, cancel := context.WithTimeout(ctx, maxWait)
 		defer cancel()
 		resolved, lookupErr := resolveWithCache(ctx, c, request)
+		if isWithdrawal(lookupErr, file) {
+			return true, lookupErr
+		}
 		if isAnswered = lookupErr == nil || (ctx.Err() == nil && !errors.Is(lookupErr, model.ErrUnavailable)); lookupErr == nil {
 			current, err = resolved.file, nil
 		}
@@ -97,8 +107,8 @@ func (f *fileContent) WriteTo(output io.Writer) (byteCount int64, err error) {
 	case f.fetched != nil:
 		byteCount, err = f.fetched.WriteTo(output)
 	default:
-		if byteCount, err = f.reader.client.Site.Read(f.reader.ctx, newSiteSpan(f.request.File, f.transfer), output); err != nil || byteCount == f.transfer.Length {
-			return byteCount, err
+		if byteCount, _, err = f.reader.client.Site.Read(f.reader.ctx, newSiteSpan(f.request.File, f.transfer), output); err != nil || byteCount == f.transfer.Length {
+			break
 		}
 		waitForHolderMap(f.reader)
 		rest := f.addSources()
@@ -120,15 +130,22 @@ func (f *fileContent) WriteToAt(output io.WriterAt) (prefixBytes int64, err erro
 	return f.finishRead(prefixBytes, err, io.NewOffsetWriter(output, f.transfer.Offset+prefixBytes))
 }
 
-// finishRead takes the result of the queue. If a mirror has called the file retired, an ordinary read of the rest checks that claim.
+// finishRead takes the result of the first attempt. An ordinary read of the rest checks a mirror's
+// claim that the file is retired, and with a site cache waits for the end of an outage.
 func (f *fileContent) finishRead(byteCount int64, err error, rest io.Writer) (int64, error) {
+	r := f.reader
+	if byteCount > 0 {
+		r.progress.recordDelivery()
+	}
 	if _, allFailed := errors.AsType[*download.Error](err); !allFailed {
 		return byteCount, err
 	}
-	if !errors.Is(err, download.ErrRetired) {
+	if !errors.Is(err, download.ErrRetired) && (r.progress == nil || !download.MayBeOutage(err)) {
 		return byteCount, wrapDownloadError(f.request.File, err)
 	}
-	options := model.ReadOptions{Range: model.Range{Offset: f.transfer.Offset + byteCount, Length: f.transfer.Length - byteCount}}
-	result, err := StreamFile(f.reader.ctx, f.reader.client, f.request.File, options, rest)
+	request := newPinnedLookup(f.request.File)
+	request.progress = r.progress
+	options := model.ReadOptions{Range: model.Range{Offset: f.transfer.Offset + byteCount, Length: f.transfer.Length - byteCount}, OutageTimeout: r.outageTimeout}
+	result, err := streamPinned(r.ctx, r.client, request, f.request.File, options, rest)
 	return byteCount + result.ByteCount, err
 }

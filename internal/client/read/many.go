@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -28,8 +29,10 @@ type fileReader struct {
 	ctx    context.Context
 	client *session.Client
 	queue  *download.Queue
-	// siteQueue is nil without a site cache.
-	siteQueue *sitecache.Queue
+	// siteQueue and progress are nil without a site cache. With one, a failure in queue is final, and finishRead repeats the read.
+	siteQueue     *sitecache.Queue
+	progress      *sharedProgress
+	outageTimeout time.Duration
 	// pending has maxOrderedBytes, of which each file takes its cost. That is at least minCost.
 	pending   *semaphore.Weighted
 	minCost   int64
@@ -51,13 +54,18 @@ func StreamFiles(ctx context.Context, c *session.Client, requests iter.Seq2[mode
 	group, ctx := errgroup.WithContext(ctx)
 	r := &fileReader{
 		ctx: ctx, client: c, pending: semaphore.NewWeighted(maxOrderedBytes), isOrdered: receiverCount == 1,
-		minCost: maxOrderedBytes / int64(min(cmp.Or(options.MaxPendingCount, maxPendingCount), maxPendingCount)),
-		queue:   c.Downloader.StartQueue(ctx, download.QueueOptions{OutageTimeout: cmp.Or(options.OutageTimeout, download.DefaultOutageTimeout)}),
-		fetched: make(chan *fileContent, maxPendingCount), streamed: make(chan *fileContent, maxPendingCount),
+		minCost:       maxOrderedBytes / int64(min(cmp.Or(options.MaxPendingCount, maxPendingCount), maxPendingCount)),
+		outageTimeout: cmp.Or(options.OutageTimeout, download.DefaultOutageTimeout),
+		fetched:       make(chan *fileContent, maxPendingCount), streamed: make(chan *fileContent, maxPendingCount),
 	}
+	queueOptions := download.QueueOptions{OutageTimeout: r.outageTimeout}
+	if c.Site != nil {
+		queueOptions.OutageTimeout = 0
+	}
+	r.queue = c.Downloader.StartQueue(ctx, queueOptions)
 	defer r.queue.Close()
 	if c.Site != nil {
-		r.siteQueue = c.Site.StartQueue(ctx)
+		r.siteQueue, r.progress = c.Site.StartQueue(ctx), new(sharedProgress)
 		defer r.siteQueue.Close()
 	}
 	finished := make(chan struct{})
@@ -111,7 +119,7 @@ func (r *fileReader) requestFiles(requests iter.Seq2[model.FileRequest, error]) 
 }
 
 func fetchFromSite(r *fileReader, file *fileContent) {
-	r.siteQueue.Fetch(newSiteSpan(file.request.File, file.transfer), func(fetched *sitecache.Fetched) {
+	r.siteQueue.Fetch(newSiteSpan(file.request.File, file.transfer), func(fetched *sitecache.Fetched, _ bool) {
 		if fetched != nil {
 			file.takeResult(fetched)
 		} else if r.ctx.Err() == nil {
@@ -139,7 +147,7 @@ func (r *fileReader) receiveFiles(files <-chan *fileContent, finished <-chan str
 			if err := file.receive(); err != nil {
 				return err
 			}
-			if err := r.queue.CheckOutage(); err != nil {
+			if err := r.checkOutage(); err != nil {
 				return fmt.Errorf("no server answers: %w", err)
 			}
 			r.pending.Release(file.cost)
@@ -149,4 +157,15 @@ func (r *fileReader) receiveFiles(files <-chan *fileContent, finished <-chan str
 			return r.ctx.Err()
 		}
 	}
+}
+
+// checkOutage returns an error once any further read would probably fail too.
+func (r *fileReader) checkOutage() error {
+	if r.progress == nil {
+		return r.queue.CheckOutage()
+	}
+	if err := r.progress.outageError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

@@ -2,7 +2,6 @@
 package read
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -84,7 +83,10 @@ func newPinnedLookup(file model.File) lookup {
 
 // StreamFile implements client.Client.ReadFile.
 func StreamFile(ctx context.Context, c *session.Client, file model.File, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
-	request := newPinnedLookup(file)
+	return streamPinned(ctx, c, newPinnedLookup(file), file, options, output)
+}
+
+func streamPinned(ctx context.Context, c *session.Client, request lookup, file model.File, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
 	if mode := c.Freshness.StartRead(time.Now()); mode != renewal.Expired {
 		if cached, err := findCachedFile(c, request); err == nil && cached.BLAKE3 == file.BLAKE3 {
 			cached.IsUnconfirmed = mode == renewal.Marked
@@ -94,57 +96,23 @@ func StreamFile(ctx context.Context, c *session.Client, file model.File, options
 	return readBesideLookup(ctx, c, request, file, options, output)
 }
 
-// readResolved downloads resolved, the result of request. If a mirror calls the bytes retired and no listed one delivers
-// them, one further lookup decides: the read fails, follows the path to its new version, or goes on to all servers.
+// readResolved downloads resolved, the result of request. If a mirror calls the bytes retired or the site cache refuses them, and no listed
+// mirror delivers them, one further lookup decides: the read fails, follows the path to its new version, or goes on to all servers.
 func readResolved(ctx context.Context, c *session.Client, request lookup, resolved resolution, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
-	result := model.ReadResult{File: resolved.file}
 	transfer, err := newDownloadRequest(resolved.file, options)
 	if err != nil || transfer.Length == 0 {
-		return result, err
-	}
-	if resolved.relay == nil && c.Site.IsUsable() {
-		if result.ByteCount, err = c.Site.Read(ctx, newSiteSpan(resolved.file, transfer), output); result.ByteCount > 0 {
-			result.MirrorURL = c.Site.URL()
-		}
-		if err != nil || result.ByteCount == transfer.Length {
-			return result, err
-		}
-		transfer.Offset, transfer.Length = transfer.Offset+result.ByteCount, transfer.Length-result.ByteCount
+		return model.ReadResult{File: resolved.file}, err
 	}
 	transfer.Mirrors, transfer.Relay, transfer.Locator, transfer.StopsAtRetirement = resolved.mirrors, resolved.relay, &c.Locator, true
-	if len(transfer.Mirrors) == 0 {
-		c.ScheduleRefresh()
-		transfer.Mirrors = c.FindCachedMirrors(resolved.file.BLAKE3)
-	}
-	if len(transfer.Mirrors) == 0 {
-		transfer.Mirrors = c.Locator.FindCandidates(ctx, transfer.Object) // Once, not for each segment.
-	}
-	var deliveredAt time.Time
-	if result.ByteCount > 0 {
-		deliveredAt = time.Now()
-	}
-	readRest := func() error {
-		part, err := c.Downloader.Read(ctx, transfer, output)
-		result.ByteCount, result.MirrorURL = result.ByteCount+part.ByteCount, cmp.Or(result.MirrorURL, part.Mirror.URL)
-		if part.ByteCount > 0 {
-			transfer.Offset, transfer.Length, deliveredAt = transfer.Offset+part.ByteCount, transfer.Length-part.ByteCount, time.Now()
-		}
-		return err
-	}
-	mayRepeat := func(err error) bool {
-		return download.MayBeOutage(err) && time.Since(deliveredAt) < options.OutageTimeout
-	}
-	for {
-		startCount := result.ByteCount
-		_, err := c.Downloader.RepeatDuringOutage(ctx, readRest, mayRepeat)
-		if result.ByteCount > startCount && mayRepeat(err) { // Progress resets the limit on attempts.
-			continue
-		}
+	r := rangeRead{client: c, transfer: transfer, output: output, outageTimeout: options.OutageTimeout, shared: request.progress}
+	for r.result.File = resolved.file; ; r.transfer.StopsAtRetirement = false {
+		err := r.readRest(ctx)
+		result := r.result
 		if _, allFailed := errors.AsType[*download.Error](err); !allFailed {
 			return result, err
 		}
-		if !transfer.StopsAtRetirement || !errors.Is(err, download.ErrRetired) {
-			return result, wrapDownloadError(resolved.file, err)
+		if !r.transfer.StopsAtRetirement || (!errors.Is(err, download.ErrRetired) && !r.isRefused) {
+			return result, wrapDownloadError(resolved.file, r.describeFailure(err))
 		}
 		current, err := resolveRemotely(ctx, c, lookup{target: request.target, epoch: request.epoch})
 		switch {
@@ -159,7 +127,6 @@ func readResolved(ctx context.Context, c *session.Client, request lookup, resolv
 		default:
 			return readResolved(ctx, c, request, current, options, output) // Each repetition needs a further certified version.
 		}
-		transfer.StopsAtRetirement = false
 	}
 }
 
@@ -225,7 +192,7 @@ func readBesideLookup(ctx context.Context, c *session.Client, request lookup, ca
 		current, lookupErr = resolveWithCache(lookupContext, c, request)
 		isAbsent := errors.Is(lookupErr, model.ErrNotFound) || errors.Is(lookupErr, model.ErrRetired) || errors.Is(lookupErr, model.ErrUnconfirmed)
 		switch {
-		case request.isPinned && (isAbsent || (lookupErr == nil && current.file.BLAKE3 != cached.BLAKE3)):
+		case request.isPinned && !isWithdrawal(lookupErr, cached) && (isAbsent || (lookupErr == nil && current.file.BLAKE3 != cached.BLAKE3)):
 			current, lookupErr = resolution{file: cached}, nil // The caller has named the bytes, and nothing shows them retired.
 		case isAbsent:
 			cancelDownload()

@@ -37,6 +37,8 @@ type lookup struct {
 	relayLifetime context.Context
 	// onAnswer, if set, is called once, when the first query has ended.
 	onAnswer func()
+	// progress is set if the read is one of many.
+	progress *sharedProgress
 }
 
 // resolution is a proven file.
@@ -48,8 +50,8 @@ type resolution struct {
 	relay *download.Relay
 }
 
-// resolveRemotely sends one query. Only an answer that would end in an error leads to further ones:
-// a search if it has no certificate, and a poll if it denies a digest. [model.Options.SearchesBeforeMark] adds a search.
+// resolveRemotely sends one query. An answer without a certificate leads to a search for one, which the
+// client repeats at most every 10 s while none succeeds, and an answer that denies a digest to a poll.
 func resolveRemotely(ctx context.Context, c *session.Client, request lookup) (resolution, error) {
 	target := request.target
 	if target.path == "" {
@@ -59,14 +61,14 @@ func resolveRemotely(ctx context.Context, c *session.Client, request lookup) (re
 	isDecided := func() bool {
 		return err != nil || (request.epoch == 0 && isReadable(target, result)) || (request.epoch != 0 && request.epoch <= result.Header.Epoch)
 	}
-	needsCertificate := !isDecided() || (err == nil && c.SearchesBeforeMark && !c.Freshness.IsMarked())
-	if err == nil && !needsCertificate && !result.IsFresh {
+	isFound := err == nil && !result.IsFresh && c.Freshness.SearchCertificate(ctx)
+	if err == nil && !result.IsFresh && !isFound {
 		c.Freshness.RecordMark() // The reads that wait for this answer would otherwise each send a lookup.
 	}
 	if request.onAnswer != nil {
 		request.onAnswer()
 	}
-	if needsCertificate && !result.IsFresh && c.Freshness.SearchCertificate(ctx) {
+	if isFound {
 		result, err = sendLookup(ctx, c, request)
 	}
 	if !isDecided() && result.IsFresh && target.path == "" {

@@ -110,7 +110,7 @@ func findCachedFile(c *session.Client, request lookup) (model.File, error) {
 		}
 		epoch = 0
 	}
-	if epoch != 0 && c.Members.Load().BaseEpochs.IsSkipped(epoch, header.Epoch) {
+	if c.MayBeSkipped(epoch, header.Epoch) {
 		return model.File{}, model.ErrSkippedEpoch
 	}
 	entry, isFound, err := manifest.Tree{Root: header.ManifestRoot, Source: c.Pages}.Lookup(path, cmp.Or(epoch, manifest.NewestEpoch))

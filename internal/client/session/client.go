@@ -46,6 +46,7 @@ type Client struct {
 	Pages       *pageCache
 	Holders     atomic.Pointer[holderMap]
 	Members     atomic.Pointer[membership.Membership]
+	recoveries  atomic.Pointer[recoveryHistory]
 	refresher   refresher
 	Freshness   freshnessKeeper
 	SkipsWait   bool
@@ -57,8 +58,6 @@ type Client struct {
 	Lookups flightGroup
 	// DigestLookupSlots has maxDigestLookupCount slots.
 	DigestLookupSlots *semaphore.Weighted
-	// SearchesBeforeMark is [model.Options.SearchesBeforeMark].
-	SearchesBeforeMark bool
 
 	// Lifetime ends with Close, which then waits for background.
 	Lifetime   context.Context
@@ -93,6 +92,7 @@ func New(file *trustfile.File, options model.Options) (*Client, error) {
 		return nil, err
 	}
 	c.Members.Store(c.Genesis.Members)
+	c.recoveries.Store(new(recoveryHistory))
 	guard.ListVoterPrefixes = c.ListVoterPrefixes
 	c.Downloader = download.New(download.Options{
 		ArchiveID: c.ArchiveID, TLS: options.TLS, DialContext: options.DialContext, Guard: guard, BusyTimeout: options.BusyTimeout, OnWrongBytes: c.HandleWrongBytes,
@@ -107,7 +107,6 @@ func New(file *trustfile.File, options model.Options) (*Client, error) {
 	c.Servers, c.Locator.client, c.Locator.lookupSlots = servers, c, semaphore.NewWeighted(maxCandidateLookupCount)
 	c.DigestLookupSlots = semaphore.NewWeighted(maxDigestLookupCount)
 	c.Freshness.client, c.Freshness.onUnconfirmed, c.Freshness.isOneCommand = c, options.OnUnconfirmed, options.IsOneCommand
-	c.SearchesBeforeMark = options.SearchesBeforeMark
 	if options.ListingName != "" && options.StateDirectory != "" {
 		key := signing.HashBytes("listing-name/1", append(c.ArchiveID[:], options.ListingName...))
 		c.Pages.File = pagefile.Open(filepath.Join(options.StateDirectory, "listings"), key)

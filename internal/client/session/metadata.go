@@ -45,6 +45,11 @@ func (c *Client) FetchCheckpointMembership(ctx context.Context) (*membership.Mem
 	if members := c.Members.Load(); members.Root() == c.Checkpoint().Header.MembershipRoot {
 		return members, nil
 	}
+	return c.askMembership(ctx)
+}
+
+// askMembership returns the membership of the checkpoint or of a later epoch.
+func (c *Client) askMembership(ctx context.Context) (*membership.Membership, error) {
 	result, err := c.AskQuery(ctx, protocol.Query{Newest: true, WithMembership: true})
 	if err != nil {
 		return nil, fmt.Errorf("fetch the membership: %w", err)

@@ -53,20 +53,6 @@ func (c *Client) SelectEpoch(ctx context.Context, epoch uint64) (model.Epoch, er
 	return model.Epoch{Number: epoch}, cmp.Or(CheckEpoch(newest, epoch), c.CheckSkippedEpoch(ctx, epoch))
 }
 
-// CheckSkippedEpoch returns an error if a recovery before the checkpoint has skipped epoch. A walk
-// as of that epoch would show the recovery's base in its place.
-func (c *Client) CheckSkippedEpoch(ctx context.Context, epoch uint64) error {
-	newestEpoch := c.Epochs.Newest.Load().Header.Epoch
-	if epoch == 0 || epoch > newestEpoch || !c.Members.Load().BaseEpochs.IsSkipped(epoch, newestEpoch) {
-		return nil
-	}
-	members, err := c.FetchCheckpointMembership(ctx) // One from before the recovery calls its whole generation skipped.
-	if err == nil && members.BaseEpochs.IsSkipped(epoch, c.Checkpoint().Header.Epoch) {
-		err = fmt.Errorf("epoch %d: %w", epoch, model.ErrSkippedEpoch)
-	}
-	return err
-}
-
 // updateExpiredCheckpoint finds the newest epoch if the checkpoint has expired. If no server answers
 // within MaxCertificateWait, a checkpoint whose root is in the cache stays in use, marked.
 func (c *Client) updateExpiredCheckpoint(ctx context.Context) error {

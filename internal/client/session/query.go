@@ -193,6 +193,9 @@ func (c *Client) verifyAnswer(pending *PendingQuery, answer protocol.Answer) (re
 	if query.WithMembership && (answer.Membership == nil || answer.Membership.Root() != result.Header.MembershipRoot) {
 		return nil, nil, fmt.Errorf("the membership does not have root=%s of epoch=%d", result.Header.MembershipRoot, result.Header.Epoch)
 	}
+	if query.WithMembership {
+		c.recordRecoveries(result.Header.Epoch, answer.Membership)
+	}
 	c.Pages.AddPages(result.Trace.Pages)
 	if query.WithChangedPages && tree.Root != query.Root {
 		c.Pages.AddPages(protocol.FindChangedPages(manifest.Tree{Root: tree.Root, Source: pages}, manifest.Tree{Source: pages}))
@@ -205,13 +208,16 @@ func (c *Client) AskQuery(ctx context.Context, query protocol.Query) (*View, err
 	return c.AskPending(ctx, c.PrepareQuery(query, c.Checkpoint(), nil))
 }
 
-// AskPending returns the first valid answer to pending. If c knows only its seeds and they refuse, it asks the servers that they name.
+// AskPending returns the first valid answer to pending, from the site cache or a server.
 func (c *Client) AskPending(ctx context.Context, pending *PendingQuery) (*View, error) {
 	if c.Site.IsUsable() {
-		if result := askSite(ctx, c, pending); result != nil {
-			return result, nil
-		}
+		return askSiteAndServers(ctx, c, pending)
 	}
+	return c.askMirrors(ctx, pending)
+}
+
+// askMirrors is AskPending without the site cache. If c knows only its seeds and they refuse, it asks the servers that they name.
+func (c *Client) askMirrors(ctx context.Context, pending *PendingQuery) (*View, error) {
 	call := func(ctx context.Context, target *Server) (*View, error) { return c.SendQuery(ctx, target, pending) }
 	hadOnlySeeds := c.Servers.learned.Load() == nil
 	result, err := AskFirst(ctx, c, pending.Plan, call)

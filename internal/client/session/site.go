@@ -35,15 +35,37 @@ func newSiteClient(archiveID signing.Hash, options model.Options) (*sitecache.Cl
 	return sitecache.New(sitecache.Config{URL: url, ArchiveID: archiveID, Transport: transport, StateDirectory: options.StateDirectory, OnError: options.OnSiteCacheError}), nil
 }
 
+// askSiteAndServers is AskPending for a client with a site cache. That cannot hold the client back: an answer without the certificate
+// that was asked for leads to a search of the mirrors, as any server's does, and a query that asks for none goes to the mirrors first.
+func askSiteAndServers(ctx context.Context, c *Client, pending *PendingQuery) (*View, error) {
+	query := pending.query
+	if pending.Nonce != nil || query.WithHolderMap || query.WithDirectory || query.WithWaits {
+		return c.askMirrors(ctx, pending)
+	}
+	isMembership := query.WithMembership && len(query.Paths) == 0 && query.Rows == nil
+	isSiteFirst := query.Pinned || pending.acceptsBase || query.Fresh || pending.isCovered || isMembership
+	var fromSite *View
+	if isSiteFirst {
+		// A random plan is the repetition of a renewal that has brought no certificate.
+		if fromSite = askSite(ctx, c, pending); fromSite != nil && (fromSite.IsFresh || !pending.Plan.IsRandom) {
+			return fromSite, nil
+		}
+	}
+	result, err := c.askMirrors(ctx, pending)
+	if err != nil && !isSiteFirst && ctx.Err() == nil {
+		fromSite = askSite(ctx, c, pending)
+	}
+	if err != nil && fromSite != nil {
+		return fromSite, nil
+	}
+	return result, err
+}
+
 // askSite returns the site cache's answer to pending, or nil. The site cache adds only pages under a root that the client
-// names, and relays the rest of a query. An epoch from it counts only with a freshness certificate, so it cannot hold a client back.
+// names, and relays the rest of a query.
 func askSite(ctx context.Context, c *Client, pending *PendingQuery) *View {
 	query := pending.query
 	isPinned := query.Pinned || pending.acceptsBase
-	needsServer := pending.Nonce != nil || query.WithHolderMap || query.WithDirectory || query.WithWaits
-	if needsServer || (!isPinned && !query.Fresh && !pending.isCovered) {
-		return nil
-	}
 	newest := &View{Header: pending.base.Header, IsFresh: pending.isCovered}
 	// A caller that has the pages under the base asks for later changes.
 	mayUseBase := pending.Local == nil && !query.Fresh && !query.Newest && query.Digest == nil
@@ -59,7 +81,7 @@ func askSite(ctx context.Context, c *Client, pending *PendingQuery) *View {
 	relayed.isCovered = pending.isCovered
 	newest, err := c.SendQuery(ctx, &Server{Call: new(download.Call)}, relayed)
 	switch {
-	case err != nil || !newest.IsFresh:
+	case err != nil:
 		return nil
 	case query.Digest != nil:
 		return newest
@@ -112,17 +134,34 @@ func AnswerForSite(ctx context.Context, c *Client, query protocol.Query) ([]byte
 	}
 }
 
-// relayQuery returns one server's unverified answer.
+// relayQuery returns one server's unverified answer. The client may reach no other server, so the site cache searches for a certificate in its place.
 func relayQuery(ctx context.Context, c *Client, query protocol.Query) ([]byte, error) {
 	encoded, pending := signing.Encode(query), &PendingQuery{query: query}
-	return AskFirst(ctx, c, AskPlan{IsSmall: true}, func(ctx context.Context, target *Server) ([]byte, error) {
-		data, _, err := c.callQuery(ctx, target, encoded, pending)
-		if err != nil {
-			return nil, err
+	lacksCertificate := func(answer protocol.Answer) bool { return query.Fresh && !answer.IsPartial && answer.Freshness == nil }
+	ask := func(ctx context.Context, needsCertificate bool) (protocol.Answer, error) {
+		return AskFirst(ctx, c, AskPlan{IsSmall: true}, func(ctx context.Context, target *Server) (protocol.Answer, error) {
+			data, _, err := c.callQuery(ctx, target, encoded, pending)
+			if err != nil {
+				return protocol.Answer{}, err
+			}
+			answer, err := protocol.ParseAnswer(data)
+			if target.Call.IsUnconfirmed = lacksCertificate(answer); err == nil && needsCertificate && lacksCertificate(answer) {
+				err = model.ErrUnconfirmed
+			}
+			return answer, err
+		})
+	}
+	answer, err := ask(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	if lacksCertificate(answer) && c.Freshness.SearchCertificate(ctx) {
+		ctx, cancel := context.WithTimeout(ctx, MaxCertificateWait)
+		defer cancel()
+		if confirmed, err := ask(ctx, true); err == nil {
+			answer = confirmed
 		}
-		answer, err := protocol.ParseAnswer(data)
-		target.Call.IsUnconfirmed = query.Fresh && !answer.IsPartial && answer.Freshness == nil
-		answer.Routing = nil // Its hints are about the site cache's servers.
-		return signing.Encode(answer), err
-	})
+	}
+	answer.Routing = nil // Its hints are about the site cache's servers.
+	return signing.Encode(answer), nil
 }

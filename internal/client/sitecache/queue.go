@@ -61,7 +61,7 @@ type waitingSpan struct {
 	Span
 	// The caller needs length bytes from offset.
 	offset, length int64
-	onResult       func(*Fetched)
+	onResult       func(fetched *Fetched, isRefused bool)
 }
 
 // StartQueue returns a queue whose requests end with ctx. The caller closes it.
@@ -78,8 +78,8 @@ func (q *Queue) Close() {
 }
 
 // Fetch starts a read of the range in selected, which need not be whole groups, and returns at once. It has 1 to
-// [download.PieceSize] bytes. onResult gets nil after a failure.
-func (q *Queue) Fetch(selected Span, onResult func(*Fetched)) {
+// [download.PieceSize] bytes. onResult gets nil after a failure. isRefused means that the gateway works, and cannot supply this range.
+func (q *Queue) Fetch(selected Span, onResult func(fetched *Fetched, isRefused bool)) {
 	added := waitingSpan{selected, selected.Offset, selected.Length, onResult}
 	aligned := content.AlignSpan(selected.Size, selected.Offset, selected.Length)
 	added.Offset, added.Length = aligned.Offset, aligned.Length
@@ -93,11 +93,11 @@ func (q *Queue) Fetch(selected Span, onResult func(*Fetched)) {
 
 func (q *Queue) sendBatches() {
 	for batch := q.takeBatch(); len(batch) > 0; batch = q.takeBatch() {
-		if q.client.IsUsable() {
-			batch = q.sendBatch(batch)
+		for err := error(nil); len(batch) > 0 && err == nil && q.client.IsUsable(); {
+			batch, err = q.sendBatch(batch)
 		}
 		for _, failed := range batch {
-			failed.onResult(nil)
+			failed.onResult(nil, false)
 		}
 	}
 }
@@ -119,28 +119,35 @@ func (q *Queue) takeBatch() (batch []waitingSpan) {
 	return batch
 }
 
-// sendBatch returns the spans that have not arrived.
-func (q *Queue) sendBatch(batch []waitingSpan) []waitingSpan {
+// sendBatch returns the spans without a result, which are fewer than before unless the gateway has failed.
+// A body that is cut after a span is no failure: the next request shows whether the gateway refuses the span after it.
+func (q *Queue) sendBatch(batch []waitingSpan) ([]waitingSpan, error) {
 	getRoute := func() string {
 		return SpansRoute + formatSpans(slicemap.Convert(batch, func(next waitingSpan) Span { return next.Span }))
 	}
-	// The Client reports a failure.
-	_ = q.client.sendRequest(q.ctx, exchange{http.MethodGet, getRoute, nil, func(response *http.Response, recordProgress func()) error {
+	err := q.client.sendRequest(q.ctx, exchange{http.MethodGet, getRoute, nil, func(response *http.Response, recordProgress func()) error {
+		if response.StatusCode == RefusalStatus {
+			batch[0].onResult(nil, true)
+			batch = batch[1:]
+			return nil
+		}
 		if response.StatusCode != http.StatusOK {
 			_, err := download.ReadResponse(response, 0)
 			return err
 		}
-		for ; len(batch) > 0; batch = batch[1:] {
+		for spanCount := len(batch); len(batch) > 0; batch = batch[1:] {
 			fetched, err := readSpan(response.Body, batch[0])
-			if err != nil {
+			if errors.Is(err, io.ErrUnexpectedEOF) && len(batch) < spanCount {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			recordProgress()
-			batch[0].onResult(fetched)
+			batch[0].onResult(fetched, false)
 		}
 		return nil
 	}})
-	return batch
+	return batch, err
 }
 
 func readSpan(body io.Reader, requested waitingSpan) (*Fetched, error) {
@@ -165,34 +172,38 @@ func readSpan(body io.Reader, requested waitingSpan) (*Fetched, error) {
 }
 
 // Read writes the range in selected to output, in order, up to the gateway's first failure. It returns the length
-// that it wrote, and only an error from output. c may be nil.
-func (c *Client) Read(ctx context.Context, selected Span, output io.Writer) (byteCount int64, err error) {
+// that it wrote, and only an error from output. isRefused is as in [Queue.Fetch]. c may be nil.
+func (c *Client) Read(ctx context.Context, selected Span, output io.Writer) (byteCount int64, isRefused bool, err error) {
 	if !c.IsUsable() {
-		return 0, nil
+		return 0, false, nil
+	}
+	type spanResult struct {
+		fetched   *Fetched
+		isRefused bool
 	}
 	queue := c.StartQueue(ctx)
-	var window []chan *Fetched
+	var window []chan spanResult
 	defer func() {
 		queue.Close()
 		c.readAheadSlots.Release(int64(max(len(window)-1, 0)))
 	}()
 	for next, end := selected, selected.Offset+selected.Length; byteCount < selected.Length; {
 		for ; next.Offset < end && (len(window) == 0 || c.readAheadSlots.TryAcquire(1)); next.Offset += next.Length {
-			result := make(chan *Fetched, 1)
+			result := make(chan spanResult, 1)
 			next.Length, window = min(end-next.Offset, download.PieceSize-next.Offset%download.PieceSize), append(window, result)
-			queue.Fetch(next, func(fetched *Fetched) { result <- fetched })
+			queue.Fetch(next, func(fetched *Fetched, isRefused bool) { result <- spanResult{fetched, isRefused} })
 		}
-		fetched := <-window[0]
-		if fetched == nil {
-			break
+		result := <-window[0]
+		if result.fetched == nil {
+			return byteCount, result.isRefused, nil
 		}
-		count, err := fetched.WriteTo(output)
-		if fetched.Release(); err != nil {
-			return byteCount + count, err
+		count, err := result.fetched.WriteTo(output)
+		if result.fetched.Release(); err != nil {
+			return byteCount + count, false, err
 		}
 		if byteCount, window = byteCount+count, window[1:]; len(window) > 0 {
 			c.readAheadSlots.Release(1)
 		}
 	}
-	return byteCount, nil
+	return byteCount, false, nil
 }

@@ -7,6 +7,7 @@ package sitecache
 import (
 	"encoding/base64"
 	"fmt"
+	"net/http"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -16,6 +17,8 @@ import (
 const (
 	// SpansRoute is followed by a list of [Span], and takes a GET.
 	SpansRoute = "/v1/site-spans/"
+	// RefusalStatus answers that GET if the gateway works, and the first span is retired, unknown or on no mirror that answers.
+	RefusalStatus = http.StatusGone
 	// QueryRoute takes a POST of a query.
 	QueryRoute = "/v1/site-query"
 	// ArchiveParameter has the archive's ID in each request.

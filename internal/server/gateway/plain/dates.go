@@ -9,6 +9,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
@@ -23,7 +24,7 @@ type versionDate struct {
 	addedEpoch    uint64
 	unixSeconds   int64
 	isReplacement bool
-	// isReplaced is set if a later version may exist. Only a conditional request finds that out.
+	// isReplaced is set if a later or a lost version may exist. Only a conditional request finds that out.
 	isReplaced bool
 	// isUploadTime is set if unixSeconds is the result of computeS3Date, which two versions may share.
 	isUploadTime bool
@@ -66,8 +67,8 @@ func (h *Files) findDate(ctx context.Context, file lookup.File, kind lookup.Refe
 	switch {
 	case remembered.addedEpoch == file.AddedEpoch:
 		return remembered, nil
-	case remembered.addedEpoch > file.AddedEpoch:
-		date = versionDate{}
+	case remembered.addedEpoch > file.AddedEpoch, membership.GetGeneration(remembered.addedEpoch) != membership.GetGeneration(file.AddedEpoch):
+		date = versionDate{} // A recovery may have lost the remembered version.
 	}
 	err := h.Catalog.ScanVersions(ctx, file, date.addedEpoch, func(version lookup.File) { date = date.computeNext(version) })
 	if err != nil {
@@ -80,6 +81,19 @@ func (h *Files) findDate(ctx context.Context, file lookup.File, kind lookup.Refe
 		h.dates.Add(strings.Clone(file.Path), date) // The path may be part of a larger request.
 	}
 	return date, nil
+}
+
+// mayHaveOtherVersions reports whether the path of file may have a later version, or one that a recovery has lost.
+func (h *Files) mayHaveOtherVersions(r *Request, file lookup.File) bool {
+	epoch, isConfirmed, err := h.Catalog.ConfirmEpoch(r.Context)
+	if err != nil || !isConfirmed || membership.GetGeneration(epoch) > 0 {
+		return true
+	}
+	if !r.isPinned {
+		return false
+	}
+	latest, err := h.Catalog.Resolve(r.Context, lookup.Reference{Path: file.Path, Epoch: lookup.LatestEpoch})
+	return err != nil || latest.AddedEpoch != file.AddedEpoch
 }
 
 // isCurrentCopy reports whether a client's copy with this time can only be of d's version. A later

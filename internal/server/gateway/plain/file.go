@@ -30,9 +30,8 @@ func (h *Files) serveFile(r *Request, file lookup.File, kind lookup.ReferenceKin
 		return err
 	}
 	date.isReplaced = r.isUnconfirmed
-	if r.isPinned && !r.isUnconfirmed && date.isKnown() && r.GetHeader("If-Modified-Since") != "" {
-		latest, err := h.Catalog.Resolve(r.Context, lookup.Reference{Path: file.Path, Epoch: lookup.LatestEpoch})
-		date.isReplaced = err != nil || latest.AddedEpoch != file.AddedEpoch
+	if date.isKnown() && date.isOnlyVersion() && r.GetHeader("If-Modified-Since") != "" {
+		date.isReplaced = h.mayHaveOtherVersions(r, file)
 	}
 	if r.IsS3Client && date.isKnown() && file.AddedUnix != 0 {
 		r.AddHeader("X-Amz-Meta-Mtime", strconv.FormatInt(date.unixSeconds, 10)) // rclone dates its copy with this.
