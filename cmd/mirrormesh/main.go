@@ -16,7 +16,11 @@ import (
 func main() {
 	gctuning.Start()
 	wakeup.RandomizePhase()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	stopSignals := []os.Signal{syscall.SIGTERM}
+	if !signal.Ignored(os.Interrupt) { // A script's background jobs ignore it, so that Ctrl-C reaches only the foreground.
+		stopSignals = append(stopSignals, os.Interrupt)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	context.AfterFunc(ctx, stop) // A second signal terminates the process at once.
 	exitCode := runCommandLine(ctx, os.Args[1:], os.Stdout, os.Stderr)
 	stop()

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -46,6 +47,9 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
+	}
+	if signal.Ignored(os.Interrupt) { // The programs would inherit that, and tests interrupt them.
+		signal.Notify(make(chan os.Signal, 1), os.Interrupt)
 	}
 	exitCode := m.Run()
 	if err := os.RemoveAll(binaryDirectory); err != nil {

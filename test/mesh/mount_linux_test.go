@@ -250,3 +250,22 @@ func TestCachedFileNeedsNoRequestToTheMount(t *testing.T) {
 		t.Error("the second read waited for the paused process, expected no request")
 	}
 }
+
+func TestMountRestartsBehindASymbolicLinkAndKeepsAnIgnoredInterrupt(t *testing.T) {
+	mesh := startMeshForMount(t, 1)
+	file, mountPoint, link := mesh.publish("surveys", 1, dataset.FixedSize(100))[0], t.TempDir(), filepath.Join(t.TempDir(), "link")
+	mesh.require(os.Symlink(mountPoint, link))
+	crashed := mesh.startMount("/", mountPoint)
+	mesh.require(crashed.Process.Kill())
+	_ = crashed.Wait()
+	t.Cleanup(func() { _ = exec.Command("fusermount3", "-uz", mountPoint).Run() })
+	process := mesh.newClientCommand("sh", "-c", `trap '' INT; exec mirrormesh mount "$0"`, link)
+	output, err := process.StdoutPipe()
+	mesh.require(errors.Join(err, process.Start()))
+	_, err = output.Read(make([]byte, 1024))
+	mesh.require(errors.Join(err, process.Process.Signal(syscall.SIGINT)))
+	time.Sleep(time.Second)
+	data, err := os.ReadFile(filepath.Join(link, file.Path))
+	mesh.require(errors.Join(err, checkContent(file, data), process.Process.Signal(syscall.SIGTERM), process.Wait()))
+	mesh.requireUnmounted(mountPoint)
+}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/backoff"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
@@ -67,27 +68,25 @@ func (f *fileSystem) Init(server *fuse.Server) {
 	f.canSkipOpen = server.KernelSettings().Flags&fuse.CAP_NO_OPEN_SUPPORT != 0
 }
 
-// runRequest repeats request while no mirror answers, and converts its error. A signal to the caller, which closes
-// interrupt, ends only that wait: programs do not expect EINTR from a disk that works.
-func (f *fileSystem) runRequest(interrupt <-chan struct{}, name string, timeout time.Duration, request func() error) fuse.Status {
+// runRequest repeats request during an outage, and converts its error. Any signal to the caller closes interrupt,
+// but only a fatal one ends that wait: programs do not expect EINTR from a disk, and take it for absence.
+func (f *fileSystem) runRequest(interrupt <-chan struct{}, header *fuse.InHeader, name string, timeout time.Duration, request func() error) fuse.Status {
 	deadline := time.Now().Add(timeout)
 	for retryCount := 0; ; retryCount++ {
 		err := request()
 		if err == nil {
 			return fuse.OK
 		}
-		if !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnconfirmed) || time.Now().After(deadline) {
+		isOutage := errors.Is(err, client.ErrUnavailable) || download.MayBeOutage(err)
+		if !isOutage || errors.Is(err, client.ErrUnconfirmed) || time.Now().After(deadline) {
 			if f.ctx.Err() == nil && f.logLimiter.Allow() {
 				f.config.Logger.Error("returning an I/O error", "name", name, "error", err)
 			}
 			return fuse.EIO
 		}
-		select {
-		case <-time.After(min(backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount), time.Until(deadline))):
-		case <-interrupt:
-			return fuse.EINTR
-		case <-f.ctx.Done():
-			return fuse.EIO
+		delay := min(backoff.ComputeDelay(firstRetryDelay, maxRetryDelay, retryCount), time.Until(deadline))
+		if status := waitForRetry(f.ctx, interrupt, header.Pid, delay); !status.Ok() {
+			return status
 		}
 	}
 }
@@ -104,7 +103,7 @@ func (f *fileSystem) getNameTimeout() time.Duration {
 // Programs take any failure of stat for absence, and Zarr then returns zeros for the chunk.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, baseName string, out *fuse.EntryOut) fuse.Status {
 	name := path.Join(f.nodes.get(header.NodeId).name, baseName)
-	return f.runRequest(interrupt, name, f.getNameTimeout(), func() error {
+	return f.runRequest(interrupt, header, name, f.getNameTimeout(), func() error {
 		info, err := f.config.Snapshot.Stat(name)
 		switch retired, isRetired := errors.AsType[*client.RetiredError](err); {
 		case err == nil:
@@ -173,7 +172,7 @@ func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return 
 func (f *fileSystem) Read(interrupt <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	opened := f.nodes.get(input.NodeId)
 	buffer = buffer[:max(0, min(int64(input.Size), opened.file.Size-int64(input.Offset)))]
-	status := f.runRequest(interrupt, opened.name, f.config.OutageTimeout, func() error {
+	status := f.runRequest(interrupt, &input.InHeader, opened.name, f.config.OutageTimeout, func() error {
 		_, err := f.config.Cache.ReadAt(f.ctx, opened.file, buffer, int64(input.Offset))
 		return err
 	})
@@ -198,7 +197,7 @@ func (f *fileSystem) ReadDirPlus(interrupt <-chan struct{}, input *fuse.ReadIn, 
 	open.mutex.Lock()
 	defer open.mutex.Unlock()
 	if !open.isListed {
-		status := f.runRequest(interrupt, name, f.getNameTimeout(), func() (err error) {
+		status := f.runRequest(interrupt, &input.InHeader, name, f.getNameTimeout(), func() (err error) {
 			open.children, err = f.config.Snapshot.ReadDir(name)
 			return err
 		})

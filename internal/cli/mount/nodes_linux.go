@@ -71,6 +71,18 @@ func (t *nodeTable) findID(name string) (nodeID uint64) {
 	return t.idByName[name]
 }
 
+// listFileIDs returns the IDs of all nodes but directories.
+func (t *nodeTable) listFileIDs() (nodeIDs []uint64) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for nodeID, record := range t.byID {
+		if !record.isDirectory() {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs
+}
+
 // markRetired returns the ID of the node name, if it has the version retired, and otherwise 0.
 func (t *nodeTable) markRetired(name string, retired client.File) (nodeID uint64) {
 	t.mutex.Lock()

@@ -10,11 +10,11 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 )
@@ -79,31 +79,33 @@ func Serve(ctx context.Context, config Config) error {
 		defer close(unmounted)
 		server.Serve()
 	}()
+	var mounted, current syscall.Stat_t
 	if err = server.WaitMount(); err == nil {
-		err = config.OnMounted()
+		err = syscall.Stat(mountPoint, &mounted)
 	}
-	if err == nil {
-		watcher.Go(func() {
-			watchRetirements(ctx, config, checkedEpoch, func(name string, retired client.File) {
-				if nodeID := files.nodes.markRetired(name, retired); nodeID != 0 {
-					server.InodeNotify(nodeID, 0, 0) // It fails only for an inode that the kernel has dropped.
-				}
-			})
-		})
+	if err != nil {
+		return errors.Join(err, detachMount(mountPoint))
+	}
+	if err = config.OnMounted(); err == nil {
+		invalidate := func(nodeID uint64) { server.InodeNotify(nodeID, 0, 0) } // It fails only for an inode that the kernel has dropped.
+		watcher.Go(func() { retirementWatcher{files, invalidate}.watchRetirements(ctx, checkedEpoch) })
 		select {
 		case <-unmounted:
 			return nil
 		case <-ctx.Done():
 		}
 	}
+	if syscall.Stat(mountPoint, &current) != nil || current.Dev != mounted.Dev {
+		return err // Another program has detached this mount, and the path may have a later one.
+	}
 	return errors.Join(err, detachMount(mountPoint))
 }
 
 // prepareMountPoint returns the absolute path of an empty directory. It removes the mount of a process that has crashed.
 func prepareMountPoint(mountPoint string) (string, error) {
-	mountPoint, err := filepath.Abs(mountPoint)
+	mountPoint, err := resolveMountPoint(mountPoint)
 	if err != nil {
-		return "", err
+		return "", fmt.Errorf("%w: it must be an empty directory: %w", client.ErrInvalidArgument, err)
 	}
 	// The kernel answers stat from its cache, but never statfs.
 	if errors.Is(syscall.Statfs(mountPoint, new(syscall.Statfs_t)), syscall.ENOTCONN) {
@@ -119,7 +121,17 @@ func prepareMountPoint(mountPoint string) (string, error) {
 	if _, err := directory.Readdirnames(1); !errors.Is(err, io.EOF) {
 		return "", fmt.Errorf("%w: it must be an empty directory, but has files or is already mounted", client.ErrInvalidArgument)
 	}
-	return filepath.EvalSymlinks(mountPoint)
+	return mountPoint, nil
+}
+
+// resolveMountPoint returns the absolute path without symbolic links, which the helper needs. filepath.EvalSymlinks can fail on a dead mount.
+func resolveMountPoint(mountPoint string) (string, error) {
+	descriptor, err := unix.Open(mountPoint, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = unix.Close(descriptor) }() // It is read-only.
+	return os.Readlink(fmt.Sprintf("/proc/self/fd/%d", descriptor))
 }
 
 // detachMount unmounts mountPoint even if programs still use it.

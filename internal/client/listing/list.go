@@ -107,9 +107,7 @@ func CheckEmptyDirectory(ctx context.Context, c *session.Client, directory strin
 	// The cached pages suffice, however large the directory is, if it was created after epoch.
 	retired, err := manifest.FindRetiredPathInTree(manifest.Tree{Root: c.Checkpoint().Header.ManifestRoot, Source: c.Pages}, directory, epoch.Number)
 	if errors.Is(err, manifest.ErrMissingPage) {
-		retired, err = manifest.FindRetiredPath(func(ranges []manifest.PathRange, visit func(manifest.Entry) bool) error {
-			return ScanManifest(ctx, c, protocol.Query{Scan: &protocol.Scan{Ranges: ranges, ChangedOnly: true, IsShort: true}}, visit)
-		}, directory, epoch.Number)
+		retired, err = manifest.FindRetiredPath(newRangeScan(ctx, c), directory, epoch.Number)
 	}
 	switch {
 	case err != nil:
@@ -118,6 +116,19 @@ func CheckEmptyDirectory(ctx context.Context, c *session.Client, directory strin
 		return epoch.ConvertMiss(&model.RetiredError{File: NewFile(retired)})
 	}
 	return epoch.ConvertMiss(fmt.Errorf("directory %q: %w in epoch %d", directory, model.ErrNotFound, epoch.Number))
+}
+
+// FindRetiredDescendant is [manifest.FindRetiredPath] for the paths under directory, without the file of that name.
+func FindRetiredDescendant(ctx context.Context, c *session.Client, directory string, epoch uint64) (manifest.Entry, error) {
+	return manifest.FindRetiredPath(func(_ []manifest.PathRange, visit func(manifest.Entry) bool) error {
+		return newRangeScan(ctx, c)([]manifest.PathRange{manifest.NewDirectoryRange(directory)}, visit)
+	}, directory, epoch)
+}
+
+func newRangeScan(ctx context.Context, c *session.Client) manifest.RangeScan {
+	return func(ranges []manifest.PathRange, visit func(manifest.Entry) bool) error {
+		return ScanManifest(ctx, c, protocol.Query{Scan: &protocol.Scan{Ranges: ranges, ChangedOnly: true, IsShort: true}}, visit)
+	}
 }
 
 // scanFromCache is [ScanManifest] that first reads the cached pages one at a time, so a short listing costs only its own entries.

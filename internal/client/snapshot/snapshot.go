@@ -200,6 +200,13 @@ func findPath(s Snapshot, archivePath string, epoch uint64) (file model.File, _ 
 	if errors.Is(err, model.ErrNotFound) {
 		err = cmp.Or(fileErr, err)
 	}
+	// As a file, the path would hide the retired files under it.
+	if retired, isRetired := errors.AsType[*model.RetiredError](err); isRetired && retired.File.Path == archivePath {
+		descendant, scanErr := listing.FindRetiredDescendant(s.Context, s.client, archivePath, epoch)
+		if err = cmp.Or(scanErr, err); descendant.IsRetired() {
+			err = &model.RetiredError{File: listing.NewFile(descendant)}
+		}
+	}
 	return file, err
 }
 
