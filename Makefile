@@ -11,7 +11,7 @@ SOAK_DIRECTORY ?= /var/tmp/mirrormesh-soak
 UNRACED_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.Dir}}' $(PACKAGES) | while read -r package directory; do \
 	grep -qsE '^//go:build .*!race' "$$directory"/*_test.go && echo "$$package"; done)
 # Each name ends with a release and its latest format.
-UPGRADE_TESTS := test-upgrade-3b09a2e-1 test-upgrade-420af68-2 test-upgrade-29ef398-3
+UPGRADE_TESTS := test-upgrade-3b09a2e-1 test-upgrade-420af68-2 test-upgrade-29ef398-3 test-upgrade-b6a80594-4
 GOLANGCI_LINT := .tools/golangci-lint
 ENVIRONMENT := .tools/environment
 

@@ -24,6 +24,8 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [bulk-epochs](bulk-epochs.md) | Large change sets on slow links | Current, except for the timers: see [saving-resumes-with-the-quorum](saving-resumes-with-the-quorum.md) |
 | [saving-resumes-with-the-quorum](saving-resumes-with-the-quorum.md) | Saving resumes with the quorum | Current |
 | [stall-after-an-overload](stall-after-an-overload.md) | The stall after an overload | Current |
+| [length-of-a-round](length-of-a-round.md) | The time that a round allows for a build and a transfer | Current |
+| [cost-of-a-check](cost-of-a-check.md) | The cost of a change's check | Current |
 | [first-epoch-after-a-restart](first-epoch-after-a-restart.md) | The first epoch after a restart of all servers | Current |
 | [aggregate-signatures](aggregate-signatures.md) | Aggregate signatures for quorums | Current |
 | [membership-changes](membership-changes.md) | Membership changes | Current, except for "No recovery key": see [signed-recovery](signed-recovery.md) |
@@ -36,7 +38,9 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | Entry | Subject | Status |
 |---|---|---|
 | [signed-recovery](signed-recovery.md) | Recovery is a signed act | Current |
-| [merging-abandoned-histories](merging-abandoned-histories.md) | Keeping and merging the saves of an abandoned history | Current |
+| [merging-abandoned-histories](merging-abandoned-histories.md) | Keeping and merging the saves of an abandoned history | Superseded by [one-plan-for-a-merge](one-plan-for-a-merge.md) |
+| [one-plan-for-a-merge](one-plan-for-a-merge.md) | A merge has one plan, and one commit | Current |
+| [deletion-guard](deletion-guard.md) | One rule guards every deletion | Current |
 
 ## Manifest and ledger
 
@@ -111,7 +115,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | Entry | Subject | Status |
 |---|---|---|
 | [content-proofs](content-proofs.md) | Proofs and verification of content | Current |
-| [ingest-sync](ingest-sync.md) | Making uploads durable | Current |
+| [ingest-sync](ingest-sync.md) | Making uploads durable | Current, except that writers share syncs: see [uploads-yield](uploads-yield.md) |
 | [several-disks](several-disks.md) | One server, several disks | Current |
 | [conditional-receipts](conditional-receipts.md) | A pin ends when its save is decided | Current |
 | [inventory](inventory.md) | An inventory without a walk | Current, except for its handling of missing files: see [inventory-gaps](inventory-gaps.md) |
@@ -125,13 +129,16 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 |---|---|---|
 | [publishing](publishing.md) | Publishing: uploads, receipts and submission | Current, except for sending every copy: see [upload-relay](upload-relay.md) |
 | [publishing-over-real-links](publishing-over-real-links.md) | Publishing over real links | Current, except for sending every copy: see [upload-relay](upload-relay.md) |
-| [upload-relay](upload-relay.md) | Uploading each byte once | Current, except for the order of the sources: see [publishing-at-the-limit](publishing-at-the-limit.md) |
+| [upload-relay](upload-relay.md) | Uploading each byte once | Current, except for the order of the sources: see [publishing-at-the-limit](publishing-at-the-limit.md), and for small files: see [small-files-on-many-servers](small-files-on-many-servers.md) |
+| [uploads-yield](uploads-yield.md) | Uploads yield to votes, freshness and audits | Current |
+| [small-files-on-many-servers](small-files-on-many-servers.md) | Direct pushes against feeders for small files | Current |
 | [publishing-at-the-limit](publishing-at-the-limit.md) | The timeline of a large publish: striped pushes, divided jobs and broadcast changes | Current |
 | [batch-windows](batch-windows.md) | Separate windows for uploads and submissions | Current |
 | [stranded-file](stranded-file.md) | A saved file on servers that nobody asks | Current |
 | [reading-the-source-once](reading-the-source-once.md) | Reading a source once, and not at all if it is unchanged | Current |
 | [importing](importing.md) | Importing from S3 and from URLs | Current |
 | [fences](fences.md) | Fences order abandoned changes | Current |
+| [revising-a-precondition](revising-a-precondition.md) | How a publish gets past unrelated writers | Current |
 | [work-budget](work-budget.md) | A work budget for preconditions | Current |
 | [one-command-one-epoch](one-command-one-epoch.md) | One command, one epoch | Current |
 | [publisher-prefixes-and-tags](publisher-prefixes-and-tags.md) | Publishers' prefixes, their names on entries, and tags | Current |
@@ -190,6 +197,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [piece-cache](piece-cache.md) | A disk cache of pieces | Current, except on a reader's gateway: see [content-cache](content-cache.md) |
 | [sendfile-and-cache](sendfile-and-cache.md) | sendfile or a verified cache | Current, except for the copies in memory: see [piece-cache](piece-cache.md) |
 | [gateway-memory](gateway-memory.md) | Memory of a gateway with 5,000 slow readers | Current |
+| [request-budgets](request-budgets.md) | A request ends with its connection, and its work waits for a slot | Current |
 | [http-dates](http-dates.md) | Dates for plain HTTP clients | Current, except in S3: see [stateless-http-rules](stateless-http-rules.md) |
 | [s3-and-browsers](s3-and-browsers.md) | S3, browsers and GDAL on the ordinary routes | Current, except for dates and the detection of S3 clients: see [stateless-http-rules](stateless-http-rules.md) |
 | [stateless-http-rules](stateless-http-rules.md) | Stateless rules for standard clients | Current |
