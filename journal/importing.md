@@ -13,7 +13,7 @@ Every `get` pays for its initialization. The time is the sum of each package's l
 | None | 56.7 MB | 4.3 ms | |
 | aws-sdk-go-v2 | 68.8 MB | 6.6 ms | All |
 | Only its `config`, for a client of our own | 61.8 MB | 6.4 ms | All |
-| minio-go, chosen | 58.6 MB | 5.8 ms, of which 0.7 ms in its own packages | Credentials, without `role_arn`. Endpoints and regions are 150 lines here |
+| minio-go, chosen at first, and [replaced](imports-and-the-aws-sdk.md) | 58.6 MB | 5.8 ms, of which 0.7 ms in its own packages | Credentials, without `role_arn`. Endpoints and regions are 150 lines here |
 
 A second program would cost `get` nothing, but every package would have to ship it. It was not built.
 

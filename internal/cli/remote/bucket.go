@@ -22,6 +22,9 @@ import (
 // BucketScheme starts the address of a [Bucket].
 const BucketScheme = "s3://"
 
+// maxKeyBytes is four times the limit of Amazon S3. It bounds the recursion of a listing.
+const maxKeyBytes = 4096
+
 // Bucket reads the objects under one prefix of an S3 bucket. It is safe for concurrent use, except for [Bucket.List].
 type Bucket struct {
 	client       *s3.Client
@@ -35,13 +38,8 @@ type Bucket struct {
 type Listing struct {
 	// IsSingleObject is set if the prefix is the key of an object.
 	IsSingleObject bool
-	// endTime is the server's time at the last page, or zero.
-	endTime time.Time
-}
-
-// Precedes reports whether object was written after the end of the listing.
-func (l Listing) Precedes(object Object) bool {
-	return !l.endTime.IsZero() && object.Modified.Sub(l.endTime) >= minModifiedAge
+	// PageCount is the number of responses. Only one by itself is a snapshot of the bucket.
+	PageCount int
 }
 
 // OpenBucket connects to address, which is s3://BUCKET/PREFIX, with the AWS configuration of the environment.
@@ -66,7 +64,7 @@ func (b *Bucket) List(ctx context.Context, visit func(name string, object Object
 	if directory != "" && !strings.HasSuffix(directory, "/") {
 		directory += "/"
 	}
-	listing.endTime, err = b.listPrefix(ctx, directory, func(key string, object Object) error {
+	err = b.listPrefix(ctx, directory, &listing, func(key string, object Object) error {
 		isEmpty = false
 		return visit(strings.TrimPrefix(key, directory), object)
 	})
@@ -88,52 +86,50 @@ func (b *Bucket) List(ctx context.Context, visit func(name string, object Object
 	return listing, visit(name, object)
 }
 
-// listPrefix visits the keys that start with prefix, except empty ones that end with a slash. It returns the server's time at the last page.
-func (b *Bucket) listPrefix(ctx context.Context, prefix string, visit func(key string, object Object) error) (serverTime time.Time, _ error) {
+// listPrefix visits the keys that start with prefix, except empty ones that end with a slash. It counts the pages in listing.
+func (b *Bucket) listPrefix(ctx context.Context, prefix string, listing *Listing, visit func(key string, object Object) error) error {
 	input := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix, EncodingType: types.EncodingTypeUrl}
 	for lastGroup := ""; ; {
 		page, err := b.fetchPage(ctx, &input)
 		if err != nil {
-			return serverTime, err
+			return err
 		}
-		serverTime, _ = awsmiddleware.GetServerTime(page.ResultMetadata) // Without a date, no time is old enough.
+		listing.PageCount++
+		serverTime, _ := awsmiddleware.GetServerTime(page.ResultMetadata) // Without a date, no time is old enough.
 		for _, entry := range page.Contents {
 			key, err := decodeKey(page, entry.Key)
 			object := b.describeObject(key, aws.ToInt64(entry.Size), entry.ETag, entry.LastModified, serverTime)
 			if err != nil || !strings.HasPrefix(key, prefix) || object.Size < 0 {
-				return serverTime, fmt.Errorf("the listing of prefix=%q has key=%.200q with size=%d", prefix, aws.ToString(entry.Key), object.Size)
+				return fmt.Errorf("the listing of prefix=%q has key=%.200q with size=%d", prefix, aws.ToString(entry.Key), object.Size)
 			}
 			if object.Size == 0 && strings.HasSuffix(key, "/") {
 				continue
 			}
 			if err := visit(key, object); err != nil {
-				return serverTime, err
+				return err
 			}
 		}
 		for _, entry := range page.CommonPrefixes { // Some stores group keys although the request has no delimiter.
 			group, err := decodeKey(page, entry.Prefix)
 			if err != nil || !strings.HasPrefix(group, prefix) || group == prefix || len(group) > maxKeyBytes {
-				return serverTime, fmt.Errorf("the listing of prefix=%.200q has commonPrefix=%.200q", prefix, aws.ToString(entry.Prefix))
+				return fmt.Errorf("the listing of prefix=%.200q has commonPrefix=%.200q", prefix, aws.ToString(entry.Prefix))
 			}
 			if group != lastGroup {
-				if serverTime, err = b.listPrefix(ctx, group, visit); err != nil {
-					return serverTime, err
+				if err := b.listPrefix(ctx, group, listing, visit); err != nil {
+					return err
 				}
 			}
 			lastGroup = group
 		}
 		if !aws.ToBool(page.IsTruncated) {
-			return serverTime, nil
+			return nil
 		}
 		if token := aws.ToString(page.NextContinuationToken); token == "" || token == aws.ToString(input.ContinuationToken) {
-			return serverTime, errors.New("a truncated page has no new NextContinuationToken; the store must support ListObjectsV2")
+			return errors.New("a truncated page has no new NextContinuationToken; the store must support ListObjectsV2")
 		}
 		input.ContinuationToken = page.NextContinuationToken
 	}
 }
-
-// maxKeyBytes is four times the limit of Amazon S3. It bounds the recursion of a listing.
-const maxKeyBytes = 4096
 
 // fetchPage moves the client to the region that a refusal names.
 func (b *Bucket) fetchPage(ctx context.Context, input *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {

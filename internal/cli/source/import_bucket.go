@@ -23,7 +23,12 @@ func OpenBucket(ctx context.Context, address string, options Options) (*Tree, er
 			return err
 		}
 		tree.IsSingleFile = listing.IsSingleObject
-		origin.checkListing = func(ctx context.Context) error { return origin.compareListing(ctx, bucket, listing) }
+		origin.checkListing = func(ctx context.Context) error { return origin.compareListing(ctx, bucket, true) }
+		if listing.PageCount > 1 { // If two listings are equal, the bucket had that state between them.
+			if err := origin.compareListing(ctx, bucket, false); err != nil {
+				return err
+			}
+		}
 		if err := origin.describeFiles(ctx); err != nil {
 			return err
 		}
@@ -49,21 +54,13 @@ func (o *remoteOrigin) addObject(name string, object remote.Object) error {
 	return o.tree.files.set(name, newImportedFile(name, object, object.Size == 0))
 }
 
-// isMarker reports whether an object is empty and has keys below it.
-func (o *remoteOrigin) isMarker(name string, size int64) (bool, error) {
-	if size != 0 {
-		return false, nil
-	}
-	_, isDirectory, err := o.directories.get(name)
-	return isDirectory, err
-}
-
+// removeMarkers leaves out each empty object that has keys below it.
 func (o *remoteOrigin) removeMarkers() error {
 	for file, err := range o.tree.ListFiles() {
-		if err != nil {
-			return err
+		var isMarker bool
+		if err == nil && file.Size == 0 {
+			_, isMarker, err = o.directories.get(file.Name)
 		}
-		isMarker, err := o.isMarker(file.Name, file.Size)
 		if isMarker {
 			o.tree.FileCount, err = o.tree.FileCount-1, o.tree.files.delete(file.Name)
 		}
@@ -74,9 +71,8 @@ func (o *remoteOrigin) removeMarkers() error {
 	return nil
 }
 
-// compareListing compares a new listing of bucket with the files of the tree, which are from first.
-// The pages of a listing are no snapshot, so it also fails for an object that first may have missed.
-func (o *remoteOrigin) compareListing(ctx context.Context, bucket *remote.Bucket, first remote.Listing) error {
+// compareListing compares a new listing of bucket with the files of the tree.
+func (o *remoteOrigin) compareListing(ctx context.Context, bucket *remote.Bucket, allowsAdditions bool) error {
 	var foundCount int64
 	_, err := bucket.List(ctx, func(name string, current remote.Object) error {
 		file, isListed, err := o.tree.files.get(name)
@@ -84,7 +80,11 @@ func (o *remoteOrigin) compareListing(ctx context.Context, bucket *remote.Bucket
 			return err
 		}
 		if !isListed {
-			return o.checkUnlisted(name, current, first)
+			selection := &Tree{options: o.tree.options} // The selection records names in its tree.
+			if isSelected, _ := selectImported(selection, name); isSelected && !allowsAdditions {
+				return fmt.Errorf("the bucket %w: %.200q was added during the listing", remote.ErrChanged, name)
+			}
+			return nil
 		}
 		foundCount++
 		switch {
@@ -101,16 +101,4 @@ func (o *remoteOrigin) compareListing(ctx context.Context, bucket *remote.Bucket
 		return fmt.Errorf("the bucket %w: it has %d of the %d objects", remote.ErrChanged, foundCount, o.tree.FileCount)
 	}
 	return err
-}
-
-// checkUnlisted accepts an object that the import leaves out, or that was written after first, so that a growing bucket can be imported.
-func (o *remoteOrigin) checkUnlisted(name string, object remote.Object, first remote.Listing) error {
-	selection := &Tree{options: o.tree.options} // The selection records names in its tree.
-	if isSelected, _ := selectImported(selection, name); !isSelected || first.Precedes(object) {
-		return nil
-	}
-	if isMarker, err := o.isMarker(name, object.Size); isMarker || err != nil {
-		return err
-	}
-	return fmt.Errorf("the bucket %w: the listing lacks %.200q, which may have been written before its last page", remote.ErrChanged, name)
 }

@@ -130,9 +130,6 @@ func TestRewriteUnderAConstantETagIsNoticed(t *testing.T) {
 
 func TestBucketThatChangesDuringTheImportIsRefused(t *testing.T) {
 	const first, marker = "<Contents><Key>p/a</Key><Size>1</Size><ETag>1</ETag></Contents>", "<Contents><Key>p/d/</Key><Size>0</Size></Contents>"
-	formatAddition := func(key string, modified time.Time) string {
-		return fmt.Sprintf("%s<Contents><Key>%s</Key><Size>1</Size><LastModified>%s</LastModified></Contents>", first, key, modified.UTC().Format(time.RFC3339))
-	}
 	var listing atomic.Value
 	selectMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
 		if !request.URL.Query().Has("list-type") {
@@ -141,13 +138,30 @@ func TestBucketThatChangesDuringTheImportIsRefused(t *testing.T) {
 		fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>", listing.Load())
 	})
 	for later, expectedError := range map[string]string{
-		formatAddition("p/new", time.Now().Add(time.Hour)): "", formatAddition("p/missed", time.Now()): `lacks "missed"`, formatAddition("p/excluded.tmp", oldTime): "",
-		strings.Replace(first, "<ETag>1", "<ETag>2", 1): `"a" changed`, marker: "0 of the 1 objects",
+		first + strings.Replace(first, "p/a", "p/new", 1): "", strings.Replace(first, "<ETag>1", "<ETag>2", 1): `"a" changed`, marker: "0 of the 1 objects",
 	} {
 		listing.Store(first + marker)
-		tree, err := OpenBucket(t.Context(), "s3://bucket/p", Options{IsAnonymous: true, Filter: Filter{Patterns: []string{"*.tmp"}}})
+		tree, err := OpenBucket(t.Context(), "s3://bucket/p", Options{IsAnonymous: true})
 		require.NoError(t, err)
 		listing.Store(later)
 		checkResult(t, tree, tree.CheckUnchanged(t.Context()), expectedError)
+	}
+}
+
+func TestObjectThatIsAddedToAnEarlierPageIsNoticed(t *testing.T) {
+	for addedKey, expectedError := range map[string]string{"a": `"a" was added`, "a.tmp": ""} {
+		var isAdded atomic.Bool
+		selectMockEndpoint(t, func(writer http.ResponseWriter, request *http.Request) {
+			objects, end := map[string]string{"b": "1"}, "<IsTruncated>true</IsTruncated><NextContinuationToken>b</NextContinuationToken>"
+			if request.URL.Query().Has("continuation-token") {
+				objects, end = map[string]string{"c": "1"}, "<IsTruncated>false</IsTruncated>"
+				isAdded.Store(true)
+			} else if isAdded.Load() {
+				objects[addedKey] = "1"
+			}
+			fmt.Fprintf(writer, "<ListBucketResult>%s%s</ListBucketResult>", end, mockBucket{objects: objects}.formatEntries("", oldTime))
+		})
+		tree, err := OpenBucket(t.Context(), "s3://bucket", Options{Filter: Filter{Patterns: []string{"*.tmp"}}})
+		checkResult(t, tree, err, expectedError)
 	}
 }
