@@ -20,6 +20,7 @@ The SDK needed these corrections:
 | Skips an unreadable file, and a first section after a byte order mark, so requests would go to Amazon | Refused |
 | Quotes malformed output of a `credential_process`, with its secret | Removed from the error |
 | Requests instance metadata for `defaults_mode = auto`, for a key without a secret, and for some `role_arn` profiles | None of them does. `role_arn` stays refused |
+| Ignores the `services` of a profile if `AWS_ENDPOINT_URL` is set but empty. A shuffled test run showed it | An empty variable is unset |
 | Signs `Accept-Encoding`, which proxies rewrite | It is set after the signature |
 | Has no check that a page is a listing or has a token, and follows no region | `bucket_transport.go` and `bucket.go` |
 

@@ -62,6 +62,11 @@ func loadSettings(ctx context.Context, isAnonymous bool) (aws.Config, error) {
 	if err := cmp.Or(checkSettingsFile("AWS_CONFIG_FILE", config.DefaultSharedConfigFilename()), checkSettingsFile("AWS_SHARED_CREDENTIALS_FILE", config.DefaultSharedCredentialsFilename())); err != nil {
 		return aws.Config{}, err
 	}
+	for _, variable := range []string{"AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"} {
+		if os.Getenv(variable) == "" { // Even an empty value would change the SDK's order of the other endpoints.
+			_ = os.Unsetenv(variable) // The name is valid.
+		}
+	}
 	options := []func(*config.LoadOptions) error{
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(configureTransport)),
 		config.WithLogger(logging.Nop{}),

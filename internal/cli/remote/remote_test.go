@@ -48,6 +48,7 @@ func TestAWSConfiguration(t *testing.T) {
 		"AWS_PROFILE=site":     "endpoint=http://site.test:9000/ north profile-key",
 		"AWS_PROFILE=nested":   "endpoint=https://nested.test us-east-1 none",
 		"AWS_PROFILE=site AWS_ENDPOINT_URL=http://a.test AWS_ENDPOINT_URL_S3=https://b.test AWS_ACCESS_KEY_ID=key AWS_SECRET_ACCESS_KEY=dummy": "endpoint=https://b.test north key",
+		"AWS_PROFILE=nested AWS_ENDPOINT_URL=": "endpoint=https://nested.test", "AWS_PROFILE=nested AWS_ENDPOINT_URL=http://a.test AWS_ENDPOINT_URL_S3=": "endpoint=http://a.test",
 		"AWS_PROFILE=absent": "profile, absent", "AWS_PROFILE=role": "role_arn", "AWS_ENDPOINT_URL=site.test": "must be http://HOST", "AWS_ACCESS_KEY_ID=key": "no secret",
 	} {
 		setEnvironment(t, config, strings.Fields(variables)...)
