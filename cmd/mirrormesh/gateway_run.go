@@ -78,7 +78,7 @@ func newGatewayProcess(command *cobra.Command, options *gatewayOptions, archive 
 	}
 	webpage.RegisterAssets(routes)
 	p.pages = datasets.Register(routes, datasets.Config{
-		ArchiveName: archive.ArchiveName(), Catalog: settings.Catalog, History: catalog.NewClientHistory(archive), Reader: p.server.Reader, Logger: logger,
+		ArchiveName: archive.ArchiveName(), Catalog: settings.Catalog, History: catalog.NewClientHistory(archive), FindTag: settings.FindTag, Reader: p.server.Reader, Logger: logger,
 		UsesTLS: certificates.TLS != nil, IsStableAddress: options.redirects,
 	})
 	return p, nil

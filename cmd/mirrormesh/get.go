@@ -121,7 +121,7 @@ func (o *getOptions) applyCitation(command *cobra.Command, argument string) (cit
 			err = newUsageError("--epoch=%d differs from epoch=%d of the URL", flagEpoch, o.selection.epoch)
 		}
 	}
-	for _, tag := range cited.tags {
+	if tag := cited.tag; tag != "" {
 		if o.selection.tag != "" && o.selection.tag != tag {
 			return cited, newUsageError("--tag=%q differs from tag=%q of the URL", o.selection.tag, tag)
 		}

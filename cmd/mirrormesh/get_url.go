@@ -7,9 +7,11 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
 // citationPattern matches the path of a URL of the public HTTP interface, which may start with a server's own prefix.
@@ -20,10 +22,9 @@ type citation struct {
 	// location is the host and the prefix of a URL that names a path, and otherwise "".
 	location  string
 	reference string
-	// epochText and tags are empty for the newest epoch.
-	epochText   string
-	tags        []string
-	isDirectory bool
+	// epochText and tag are empty for the newest epoch.
+	epochText, tag string
+	isDirectory    bool
 }
 
 // isURL is false for every path, since none has an empty segment.
@@ -41,10 +42,16 @@ func parseCitation(text string) (citation, error) {
 	if match == nil {
 		return citation{}, newUsageError("url=%q must end in /epochs/N/files/PATH, /files/PATH, /blake3/HEX or /sha256/HEX", text)
 	}
-	query, _ := url.ParseQuery(strings.ReplaceAll(parsed.RawQuery, "+", "%2B")) // As on the servers, a plus sign is part of a tag.
-	cited := citation{reference: match[3], epochText: query.Get("epoch"), tags: query["tag"]}
-	if match[2] != "" {
-		cited.epochText = match[2]
+	version, err := lookup.ParseVersion(parsed.RawQuery)
+	if err == nil && match[2] != "" {
+		version.Epoch, err = version.PinToEpoch(match[2])
+	}
+	if err != nil {
+		return citation{}, newUsageError("url=%q: %v", text, err)
+	}
+	cited := citation{reference: match[3], tag: version.Tag}
+	if version.Epoch != lookup.LatestEpoch {
+		cited.epochText = strconv.FormatUint(version.Epoch, 10)
 	}
 	if match[4] != "" {
 		cited.reference = match[4] + ":" + match[5]
@@ -73,8 +80,8 @@ func (c citation) checkArchive(ctx context.Context, archive *client.Client) erro
 	if c.epochText != "" {
 		arguments += " with --epoch=" + c.epochText
 	}
-	for _, tag := range c.tags {
-		arguments += " with --tag=" + tag
+	if c.tag != "" {
+		arguments += " with --tag=" + c.tag
 	}
 	return newUsageError("%q is neither the address nor a server of the archive %q. If the URL is of this archive, get %s", c.location, archive.ArchiveName(), arguments)
 }

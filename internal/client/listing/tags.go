@@ -70,7 +70,8 @@ func ListTags(ctx context.Context, c *session.Client, directory string) ([]model
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.Refresh(ctx); err != nil {
+	newest, err := c.FindNewestEpoch(ctx)
+	if err != nil {
 		return nil, err
 	}
 	tags, signers := []model.Tag{}, signerIndex{client: c}
@@ -84,6 +85,9 @@ func ListTags(ctx context.Context, c *session.Client, directory string) ([]model
 			return nil, err
 		}
 		tags = append(tags, tag)
+	}
+	if len(tags) == 0 && newest.IsUnconfirmed {
+		return nil, session.NewUnconfirmedError(newest.Number)
 	}
 	return tags, nil
 }

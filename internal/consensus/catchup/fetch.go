@@ -92,7 +92,7 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, own c
 	}
 	s.importCount.Add(1)
 	defer s.importCount.Add(-1)
-	defer time.AfterFunc(slowFetchDelay, func() { s.recordCertifiedHeader(snapshot.Chain.Latest.Header, peer) }).Stop()
+	s.recordCertifiedHeader(snapshot.Chain.Latest.Header, peer) // The ledger may be far behind, so no read may take it for the newest.
 	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout, hedgePeers: s.pickPeers(maxPageSourceCount)}
 	err = s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch, source.fetchHashes)
 	// The chain proves a fork only to the voters of state, which a concurrent commit may have replaced.

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,4 +34,24 @@ func TestImportReplacesAPeerThatAnswersJustBeforeTheTimeout(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReadsKnowAnImportedEpochBeforeItsFirstPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := newMesh(t)
+		source := ledgertest.Open(t, archive)
+		publishFiles(source, "files", 10)
+		var importer server
+		var knownEpoch atomic.Uint64
+		peer := joinServer(t, mesh, 1, source, func(_ context.Context, method string, response []byte) ([]byte, error) {
+			if method == pagesMethod {
+				knownEpoch.CompareAndSwap(0, importer.getKnownEpoch())
+			}
+			return response, nil
+		})
+		importer = joinServer(t, mesh, 0, ledgertest.Open(t, archive), nil)
+		if err := importer.importFromPeer(t.Context(), peer); err != nil || knownEpoch.Load() != source.Current().Header.Epoch {
+			t.Errorf("knownEpoch=%d during the import, expected %d: %v", knownEpoch.Load(), source.Current().Header.Epoch, err)
+		}
+	})
 }

@@ -115,13 +115,13 @@ func parseCitation(text []byte) (Description, error) {
 	}
 	for _, author := range file.Authors {
 		parsed.Authors = append(parsed.Authors, Author{
-			Name: cmp.Or(author.Name, author.Alias), IsOrganization: author.Name != "" && author.ORCID == "" && author.FamilyNames == "", ORCID: author.ORCID,
+			Name: cmp.Or(author.Name, author.Alias), IsOrganization: author.Name != "" && author.FamilyNames == "", ORCID: author.ORCID,
 			GivenName: author.GivenNames, FamilyName: author.FamilyNames, particle: author.Particle, suffix: author.Suffix,
 		})
 	}
 	for _, name := range file.License {
 		license := License{Name: name, URL: file.LicenseURL}
-		if license.URL == "" && len(name) <= maxSPDXBytes && spdxPattern.MatchString(name) {
+		if (license.URL == "" || len(file.License) > 1) && len(name) <= maxSPDXBytes && spdxPattern.MatchString(name) {
 			license.URL = "https://spdx.org/licenses/" + name
 		}
 		parsed.Licenses = append(parsed.Licenses, license)

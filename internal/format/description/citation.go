@@ -52,7 +52,7 @@ func (d *Description) FormatBibTeX(name, versionURL string) string {
 	var names []string
 	for _, author := range d.Authors {
 		text := texEscaper.Replace(author.formatInverted())
-		if author.IsOrganization || strings.Contains(text, " and ") {
+		if author.IsOrganization || strings.Contains(text, " and ") || strings.Count(text, ",") > 1 { // BibTeX would split it.
 			text = "{" + text + "}"
 		}
 		names = append(names, text)

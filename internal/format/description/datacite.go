@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 )
 
@@ -30,6 +31,9 @@ type dataCiteFile struct {
 		NameIdentifier, NameIdentifiers                    jsonList[jsonText]
 	}
 }
+
+// lineBreakPattern matches the only markup that the schema allows in a description.
+var lineBreakPattern = regexp.MustCompile(`(?i)<br\s*/?>`)
 
 type dataCiteIdentifier struct{ Identifier, IdentifierType string }
 
@@ -120,7 +124,7 @@ func parseDataCite(text []byte) (Description, error) {
 			parsed.Abstract = cmp.Or(parsed.Abstract, description.Description)
 		}
 	}
-	parsed.Title, parsed.Abstract = cmp.Or(parsed.Title, otherTitle), cmp.Or(parsed.Abstract, otherDescription)
+	parsed.Title, parsed.Abstract = cmp.Or(parsed.Title, otherTitle), lineBreakPattern.ReplaceAllString(cmp.Or(parsed.Abstract, otherDescription), " ")
 	for _, date := range file.Dates {
 		if issued := string(date.Date); strings.EqualFold(date.DateType, "Issued") && strings.HasPrefix(issued, parsed.Date) && datePattern.MatchString(issued) {
 			parsed.Date = issued

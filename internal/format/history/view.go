@@ -101,7 +101,8 @@ func CollectView(query Query) *View {
 	}
 	view.RecordedSince = findRecordedSince(view.sources)
 	overruled := findOverruledPeriods(view.sources)
-	view.Events.Events = describeGroups(groupEvents(view.sources, overruled, marginMilli), view.sources, query)
+	groups := slices.DeleteFunc(groupEvents(view.sources, overruled, marginMilli), func(next *group) bool { return next.isOverruled(view.sources) })
+	view.Events.Events = describeGroups(addMissingEnds(groups, view.sources), view.sources, query)
 	return view
 }
 
@@ -189,7 +190,21 @@ func groupEvents(sources []*source, overruled []periods, marginMilli int64) (gro
 	return groups
 }
 
-// describeGroups omits the groups before query.Since, those of unknown servers, and those that only one of several reliable logs has.
+// isOverruled reports whether only one of several reliable logs has g.
+func (g *group) isOverruled(sources []*source) bool {
+	if bits.OnesCount(g.observerMask) != 1 {
+		return false
+	}
+	silentCount := 0
+	for index, s := range sources {
+		if g.observerMask&(1<<index) == 0 && s.reliable.contains(g.UnixMilli) {
+			silentCount++
+		}
+	}
+	return silentCount >= overrulingCount
+}
+
+// describeGroups omits the groups before query.Since, and those of unknown servers.
 func describeGroups(groups []*group, sources []*source, query Query) []report.Event {
 	names := map[signing.PublicKey]report.ServerName{{}: {}}
 	for _, server := range query.Servers {
@@ -198,17 +213,13 @@ func describeGroups(groups []*group, sources []*source, query Query) []report.Ev
 	events := []report.Event{}
 	for _, next := range groups {
 		var observers []report.ServerName
-		silentCount := 0
 		for index, s := range sources {
 			if next.observerMask&(1<<index) != 0 {
 				observers = append(observers, s.name)
-			} else if s.reliable.contains(next.UnixMilli) {
-				silentCount++
 			}
 		}
 		name, isMember := names[next.Server]
-		isOverruled := bits.OnesCount(next.observerMask) == 1 && silentCount >= overrulingCount
-		if isMember && !isOverruled && next.UnixMilli >= query.Since.UnixMilli() {
+		if isMember && next.UnixMilli >= query.Since.UnixMilli() {
 			slices.Sort(next.counts)
 			next.Count = next.counts[(len(next.counts)-1)/2]
 			events = append(events, DescribeEvent(next.Event, name, observers))

@@ -89,18 +89,16 @@ func (c *Client) RefreshEpoch(ctx context.Context) (uint64, error) {
 
 // ConfirmEpoch implements lookup.Catalog.
 func (c *Client) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
-	// Selecting a known epoch asks a server only if the certificate has expired. That certificate covers any epoch that is loaded after it.
+	// Selecting a known epoch asks a server only if the certificate has expired, as a read of a file does. That certificate covers any epoch that is loaded after it.
 	if known := c.client.Epoch().Number; known > 0 {
-		if _, err := c.client.SelectEpoch(ctx, known); err == nil && !c.client.Epoch().IsUnconfirmed {
-			return c.client.Epoch().Number, true, nil
+		if _, err := c.client.SelectEpoch(ctx, known); err == nil {
+			isConfirmed = !c.client.Epoch().IsUnconfirmed
+			return c.client.Epoch().Number, isConfirmed, nil
 		}
 	}
 	newest, err := c.client.FindNewestEpoch(ctx)
 	return newest.Number, err == nil && !newest.IsUnconfirmed, translateError(err)
 }
-
-// IsRecentlyConfirmed implements lookup.Catalog.
-func (c *Client) IsRecentlyConfirmed(context.Context) bool { return !c.client.Epoch().IsUnconfirmed }
 
 // List implements lookup.Catalog.
 func (c *Client) List(ctx context.Context, query lookup.ListQuery, visit func(lookup.ListEntry) error) error {

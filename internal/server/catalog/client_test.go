@@ -50,7 +50,7 @@ func TestConfirmationDuringALookupUnmarksNoReplacedVersion(t *testing.T) {
 		return body
 	}))
 	file, err := catalog.Resolve(t.Context(), byPath("file", lookup.LatestEpoch))
-	if err != nil || (file.AddedEpoch == oldEpoch && !file.IsUnconfirmed && catalog.IsRecentlyConfirmed(t.Context())) {
+	if err != nil || (file.AddedEpoch == oldEpoch && !file.IsUnconfirmed && !catalog.client.Epoch().IsUnconfirmed) {
 		t.Errorf("addedEpoch=%d error=%v, expected the new version or a mark", file.AddedEpoch, err)
 	}
 }

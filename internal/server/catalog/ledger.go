@@ -73,7 +73,7 @@ func (l *Ledger) Resolve(ctx context.Context, reference lookup.Reference) (looku
 	}
 	freshEpoch, hasProof := l.findFreshEpoch(ctx)
 	result := l.resolveStored(reference)
-	isPinnedAhead := reference.Kind == lookup.ByPath && reference.Epoch != lookup.LatestEpoch && reference.Epoch > result.epoch
+	isPinnedAhead := isPinnedAfter(reference, result.epoch)
 	if isPinnedAhead { // Its command may not have waited.
 		if _, err := l.Catchup.FindNewestEpoch(ctx); err != nil {
 			return lookup.File{}, err
@@ -81,6 +81,12 @@ func (l *Ledger) Resolve(ctx context.Context, reference lookup.Reference) (looku
 	}
 	if isPinnedAhead || !hasProof || result.epoch < freshEpoch {
 		result = l.resolveNewest(ctx, reference, hasProof)
+	}
+	if isLivePath(reference) && result.epoch < freshEpoch && (result.err == nil || lookup.IsMiss(result.err)) {
+		if err := l.waitForLedger(ctx, freshEpoch); err != nil {
+			return lookup.File{}, err
+		}
+		result = l.resolveStored(reference)
 	}
 	switch {
 	case hasProof && result.epoch >= freshEpoch:
@@ -104,17 +110,30 @@ func (l *Ledger) mayBeRestored(reference lookup.Reference) bool {
 }
 
 // ResolveLocally implements lookup.Replica. While the ledger is known to be behind, it checks a
-// live file against the newer epoch, which may have retired it.
+// live file against the newer epoch, which may have retired it. It also reads an epoch there that the ledger lacks.
 func (l *Ledger) ResolveLocally(reference lookup.Reference) (lookup.File, uint64, error) {
 	if err := l.checkReady(); err != nil {
 		return lookup.File{}, 0, err
 	}
 	newer := l.Catchup.NewerEpoch()
 	result := l.resolveStored(reference)
-	if result.err == nil && newer != nil && newer.Epoch > result.epoch {
-		result = l.resolveAhead(context.Background(), newer, newer.FailFastTree, reference, result)
+	if newer != nil && newer.Epoch > result.epoch && (result.err == nil || isPinnedAfter(reference, result.epoch)) {
+		if ahead := l.resolveAhead(context.Background(), newer, newer.FailFastTree, reference); isUnproven(ahead.err) && l.Ledger.Current().Header.Epoch >= newer.Epoch {
+			result = l.resolveStored(reference)
+		} else if result.err != nil || !errors.Is(ahead.err, catchup.ErrNoPage) {
+			result = ahead
+		}
 	}
 	return result.file, result.epoch, result.err
+}
+
+// isLivePath reports whether any later epoch may give reference another file.
+func isLivePath(reference lookup.Reference) bool {
+	return reference.Kind == lookup.ByPath && reference.Epoch == lookup.LatestEpoch
+}
+
+func isPinnedAfter(reference lookup.Reference, epoch uint64) bool {
+	return reference.Kind == lookup.ByPath && reference.Epoch != lookup.LatestEpoch && reference.Epoch > epoch
 }
 
 // resolveStored resolves reference in the ledger's epoch.
@@ -243,7 +262,13 @@ func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bo
 	if newer != nil && (!hasProof || epoch < freshEpoch) {
 		epoch = max(epoch, newer.Epoch)
 	}
-	return epoch, hasProof && epoch >= freshEpoch, nil
+	if epoch < freshEpoch {
+		if err := l.waitForLedger(ctx, freshEpoch); err != nil {
+			return 0, false, err
+		}
+		epoch = l.Ledger.Current().Header.Epoch
+	}
+	return epoch, hasProof, nil
 }
 
 // List implements lookup.Catalog. Each batch uses the newest tree, which answers

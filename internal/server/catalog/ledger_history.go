@@ -73,8 +73,12 @@ func (h LedgerHistory) ScanChanges(ctx context.Context, fromEpoch, toEpoch uint6
 }
 
 // MeasureDirectory implements lookup.History. It reads only the pages at the directory's ends, and those that changed after epoch.
-func (h LedgerHistory) MeasureDirectory(ctx context.Context, directory string, epoch uint64) (totals lookup.Totals, _ error) {
-	state, err := h.waitForEpoch(ctx, epoch)
+func (h LedgerHistory) MeasureDirectory(ctx context.Context, directory string, view lookup.View) (totals lookup.Totals, _ error) {
+	epoch := view.Epoch
+	state, err := h.waitForEpoch(ctx, view.NewestEpoch)
+	if err == nil {
+		err = checkNotSkipped(state, epoch)
+	}
 	if err != nil || state.Tree.Root == (signing.Hash{}) {
 		return totals, err
 	}
@@ -89,6 +93,9 @@ func (h LedgerHistory) MeasureDirectory(ctx context.Context, directory string, e
 		if page.Level() == 0 {
 			return manifest.Tree{Root: hash, Source: state.Tree.Source}.ScanLive(prefix, manifest.Key{}, epoch, func(entry manifest.Entry) bool {
 				totals.FileCount, totals.ByteCount = totals.FileCount+1, totals.ByteCount+entry.Object.Size
+				if entry.IsRetired() {
+					totals.AddRetiredFile(entry.Path)
+				}
 				return true
 			})
 		}

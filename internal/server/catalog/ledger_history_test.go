@@ -53,7 +53,7 @@ func TestLedgerHistoryAgreesWithEveryEpoch(t *testing.T) {
 					expectedTotals.FileCount, expectedTotals.ByteCount = expectedTotals.FileCount+1, expectedTotals.ByteCount+size
 				}
 			}
-			if actual, err := history.MeasureDirectory(t.Context(), directory, uint64(epoch)); err != nil || actual != expectedTotals {
+			if actual, err := history.MeasureDirectory(t.Context(), directory, lookup.View{Epoch: uint64(epoch), NewestEpoch: uint64(epoch)}); err != nil || actual.FileCount != expectedTotals.FileCount || actual.ByteCount != expectedTotals.ByteCount {
 				t.Errorf("MeasureDirectory(%q, epoch=%d) = %v, %v, expected %v", directory, epoch, actual, err, expectedTotals)
 			}
 		}

@@ -182,19 +182,23 @@ func TestOnlyALookupOfAnUnknownEpochAsksPeers(t *testing.T) {
 	}
 }
 
-func TestServerBehindItsCertificateMarksFilesAndReportsNoMiss(t *testing.T) {
-	catalog, store, peers := newTestCatalog(t)
-	store.Publish(map[string][]byte{"f": []byte("x")})
-	peers.missingEpochCount = 1
-	if file, err := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch)); err != nil || !file.IsUnconfirmed {
-		t.Errorf("Resolve of a live file = %+v, %v; expected IsUnconfirmed", file, err)
-	}
-	if _, err := catalog.Resolve(t.Context(), byPath("new", lookup.LatestEpoch)); err == nil || lookup.IsMiss(err) {
-		t.Errorf("Resolve of an absent path = %v, expected an error that means unavailable", err)
-	}
-	if _, isConfirmed, err := catalog.ConfirmEpoch(t.Context()); err != nil || isConfirmed {
-		t.Errorf("ConfirmEpoch reports isConfirmed=%t, %v; expected false", isConfirmed, err)
-	}
+func TestServerBehindItsCertificateMarksPastEpochsAndAnswersNoLivePath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog, store, peers := newTestCatalog(t)
+		store.Publish(map[string][]byte{"f": []byte("x")})
+		peers.missingEpochCount = 1
+		if file, err := catalog.Resolve(t.Context(), byPath("f", 1)); err != nil || !file.IsUnconfirmed {
+			t.Errorf("Resolve in a past epoch = %+v, %v; expected IsUnconfirmed", file, err)
+		}
+		for _, path := range []string{"f", "new"} {
+			if _, err := catalog.Resolve(t.Context(), byPath(path, lookup.LatestEpoch)); !errors.Is(err, catchup.ErrBehind) {
+				t.Errorf("Resolve(%q) = %v, expected ErrBehind", path, err)
+			}
+		}
+		if _, _, err := catalog.ConfirmEpoch(t.Context()); !errors.Is(err, catchup.ErrBehind) {
+			t.Errorf("ConfirmEpoch = %v, expected ErrBehind", err)
+		}
+	})
 }
 
 func TestKnownIssueReadJustBeforeCatchUpIsRefused(t *testing.T) {

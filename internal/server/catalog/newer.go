@@ -42,43 +42,54 @@ func (l *Ledger) findFreshEpoch(ctx context.Context) (epoch uint64, hasProof boo
 	return epoch, hasProof
 }
 
-// resolveNewest resolves reference in the newest known epoch, which the ledger may lack. A server
-// without a certificate may be cut off, so it does not delay a live file for a page that it has failed to fetch.
+// waitForLedger returns catchup.ErrBehind unless the ledger reaches epoch within importTimeout.
+func (l *Ledger) waitForLedger(ctx context.Context, epoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, importTimeout)
+	defer cancel()
+	if l.Ledger.WaitForEpoch(ctx, epoch) != nil {
+		return fmt.Errorf("epoch=%d: %w", epoch, catchup.ErrBehind)
+	}
+	return nil
+}
+
+// isUnproven reports whether err is that of a lookup that a newer epoch's tree has not answered.
+func isUnproven(err error) bool {
+	return errors.Is(err, catchup.ErrNoPage) || errors.Is(err, catchup.ErrBehind)
+}
+
+// resolveNewest resolves reference in the newest known epoch, which the ledger may lack. A live path is never answered from an
+// earlier one. A hash or a past epoch can only have been retired, so a server that may be cut off does not delay it for a page.
 func (l *Ledger) resolveNewest(ctx context.Context, reference lookup.Reference, hasProof bool) resolution {
 	newer := l.Catchup.NewerEpoch()
 	local := l.resolveStored(reference)
-	switch {
-	case newer == nil || newer.Epoch <= local.epoch:
+	if newer == nil || newer.Epoch <= local.epoch {
 		return local
-	case local.err == nil && !hasProof:
-		return l.resolveAhead(ctx, newer, newer.FailFastTree, reference, local)
-	default:
-		return l.resolveAhead(ctx, newer, newer.Tree, reference, local)
 	}
-}
-
-// resolveAhead resolves reference in tree, which is one of newer. local is the result from the ledger, in an earlier epoch.
-func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference lookup.Reference, local resolution) resolution {
-	result := resolution{epoch: newer.Epoch}
-	if reference.Kind == lookup.ByPath {
-		if result.err = checkNewerEpoch(l.Ledger.Current(), newer, reference.Epoch); result.err == nil {
-			result.file, result.err = resolvePath(tree, manifest.FindRetiredPathInTree, newer.Epoch, reference.Path, reference.Epoch)
-		}
-	} else {
-		result.file, result.err = l.locateHash(ctx, newer, tree, reference)
+	tree, mayUseLocal := newer.Tree, local.err == nil && !isLivePath(reference)
+	if mayUseLocal && !hasProof {
+		tree = newer.FailFastTree
 	}
+	result := l.resolveAhead(ctx, newer, tree, reference)
 	switch {
-	case !errors.Is(result.err, catchup.ErrNoPage) && !errors.Is(result.err, catchup.ErrBehind):
+	case !isUnproven(result.err):
 		return result
-	case local.err == nil && errors.Is(result.err, catchup.ErrNoPage) && l.Ledger.Current().Header.Epoch < newer.Epoch:
+	case mayUseLocal && errors.Is(result.err, catchup.ErrNoPage) && l.Ledger.Current().Header.Epoch < newer.Epoch:
 		return local // The server has been cut off since it saw the certificate, and reads need no quorum.
-	}
-	ctx, cancel := context.WithTimeout(ctx, importTimeout)
-	defer cancel()
-	if l.Ledger.WaitForEpoch(ctx, newer.Epoch) != nil {
+	case l.waitForLedger(ctx, newer.Epoch) != nil:
 		return result
 	}
 	return l.resolveStored(reference)
+}
+
+// resolveAhead resolves reference in tree, which is one of newer.
+func (l *Ledger) resolveAhead(ctx context.Context, newer *catchup.NewerEpoch, tree manifest.Tree, reference lookup.Reference) resolution {
+	result := resolution{epoch: newer.Epoch}
+	if reference.Kind != lookup.ByPath {
+		result.file, result.err = l.locateHash(ctx, newer, tree, reference)
+	} else if result.err = checkNewerEpoch(l.Ledger.Current(), newer, reference.Epoch); result.err == nil {
+		result.file, result.err = resolvePath(tree, manifest.FindRetiredPathInTree, newer.Epoch, reference.Path, reference.Epoch)
+	}
+	return result
 }
 
 // FindNewerEntry returns the version at record.Path as the newest certified epoch has it, if the ledger lacks that epoch.
@@ -130,14 +141,15 @@ func (l *Ledger) locateHash(ctx context.Context, newer *catchup.NewerEpoch, tree
 	return file, nil
 }
 
-// listChildren lists one batch, from the ledger if that has query.Epoch.
+// listChildren lists one batch, from the ledger if that has the epochs of query.
 func (l *Ledger) listChildren(query lookup.ListQuery) ([]manifest.Child, error) {
-	if newer := l.Catchup.NewerEpoch(); newer != nil && l.Ledger.Current().Header.Epoch < query.Epoch {
+	minEpoch := max(query.Epoch, query.MinManifestEpoch)
+	if newer := l.Catchup.NewerEpoch(); newer != nil && l.Ledger.Current().Header.Epoch < minEpoch {
 		if err := checkNewerEpoch(l.Ledger.Current(), newer, query.Epoch); err != nil {
 			return nil, err
 		}
 		children, err := listBatch(newer.Tree, manifest.FindRetiredPathInTree, query)
-		if err == nil || l.Ledger.Current().Header.Epoch < query.Epoch {
+		if err == nil || l.Ledger.Current().Header.Epoch < minEpoch {
 			return children, err
 		}
 	}

@@ -210,7 +210,8 @@ func TestServerThatIsCutOffDuringAnImportDoesNotGoBack(t *testing.T) {
 		server.expect(t, byPath("absent", lookup.LatestEpoch), "", lookup.ErrNotFound)
 		server.expect(t, byPath("old/0001", lookup.LatestEpoch), "", lookup.ErrRetired)
 		server.network.isCutOff.Store(true)
-		server.expect(t, byPath("old/0599", lookup.LatestEpoch), "old/0599", nil)
+		server.expect(t, byPath("old/0599", 1), "old/0599", nil)
+		server.expect(t, byContent("old/0599"), "old/0599", nil)
 		if file, err := server.Resolve(t.Context(), byPath("old/0001", lookup.LatestEpoch)); err == nil || lookup.IsMiss(err) || !strings.Contains(err.Error(), "was retired") {
 			t.Errorf("Resolve of a retired path = %+v, %v; expected an unconfirmed retirement", file, err)
 		}
@@ -272,9 +273,10 @@ func TestUnprovenFileIsMarkedUntilAReconnectedServerFetchesItsPage(t *testing.T)
 		}
 		server.network.isCutOff.Store(true)
 		retired := byPath("old/0599", lookup.LatestEpoch)
-		if file, err := server.Resolve(t.Context(), retired); err != nil || !file.IsUnconfirmed {
+		if file, err := server.Resolve(t.Context(), byPath("old/0599", 1)); err != nil || !file.IsUnconfirmed {
 			t.Errorf("Resolve without peers = %+v, %v; expected IsUnconfirmed", file, err)
 		}
+		server.expect(t, retired, "", catchup.ErrNoPage)
 		server.network.isCutOff.Store(false)
 		server.waitForConfirmation(t)
 		if file, err := server.Resolve(t.Context(), retired); !errors.Is(err, lookup.ErrRetired) {

@@ -60,7 +60,8 @@ type changes struct {
 }
 
 func (d *dashboard) buildChanges(current *page, query url.Values) error {
-	epoch, err := parseEpoch(query)
+	state := d.config.Ledger.Current()
+	epoch, err := current.selectEpoch(state)
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (d *dashboard) buildChanges(current *page, query url.Values) error {
 	if err != nil || skippedCount < 0 {
 		return pageError{fmt.Errorf("skip=%.40q must be a whole number", query.Get("skip")), http.StatusBadRequest}
 	}
-	data, state := changes{Directory: strings.Trim(query.Get("path"), "/")}, d.config.Ledger.Current()
+	data := changes{Directory: strings.Trim(query.Get("path"), "/")}
 	scanner := changeScanner{tree: state.Tree, prefix: manifest.FormatPrefix(data.Directory), start: changeCursor{min(epoch, state.Header.Epoch), skippedCount}}
 	listPage := func(start time.Time) (err error) {
 		scanner.deadline = start.Add(maxScanDuration)
@@ -80,6 +81,9 @@ func (d *dashboard) buildChanges(current *page, query url.Values) error {
 	} else { // A later page reads the changes of all pages before it.
 		scanner.tree = d.getUncachedTree()
 		err = d.runScan(listPage)
+	}
+	if err == nil && len(data.Rows) == 0 && data.Directory != "" && epoch == manifest.NewestEpoch && skippedCount == 0 {
+		return pageError{fmt.Errorf("the archive has never had a directory %q", data.Directory), http.StatusNotFound}
 	}
 	for index, row := range data.Rows {
 		data.Rows[index].Epoch = d.dateEpoch(row.Epoch.Number)

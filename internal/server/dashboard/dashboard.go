@@ -78,6 +78,7 @@ type page struct {
 	ToggleLink string
 	Data       any
 
+	rawQuery string
 	snapshot *audit.Snapshot
 	resolver *audit.Resolver
 	history  *history.View
@@ -126,7 +127,7 @@ func (d *dashboard) newPage(target *url.URL, status protocol.StatusReport) *page
 	isPaused := query.Get("paused") == "true"
 	query.Set("paused", strconv.FormatBool(!isPaused))
 	return &page{
-		Base: d.base, PublicURL: d.config.PublicURL, Status: status, Now: snapshot.Time, snapshot: snapshot,
+		Base: d.base, PublicURL: d.config.PublicURL, Status: status, Now: snapshot.Time, rawQuery: target.RawQuery, snapshot: snapshot,
 		DownloadURL: SelectDownloadURL(d.config.PublicURL, audit.State(status.Server.State), snapshot),
 		IsPaused:    isPaused, ToggleLink: d.base + target.Path + "?" + query.Encode(),
 	}
@@ -135,6 +136,9 @@ func (d *dashboard) newPage(target *url.URL, status protocol.StatusReport) *page
 func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		freshness := d.config.CheckFreshness(request.Context())
+		if freshness != (protocol.Freshness{}) {
+			writer.Header().Set(protocol.UnconfirmedHeader, "1")
+		}
 		var view *history.View
 		if request.Pattern == eventsPattern || request.Pattern == mirrorPattern {
 			view = d.config.FetchHistory() // It waits without a render slot.
@@ -150,7 +154,7 @@ func (d *dashboard) handlePage(build func(*page, url.Values) error) http.Handler
 			if err == nil {
 				err = build(current, request.URL.Query())
 			}
-			if failure, ok := errors.AsType[pageError](err); ok && failure.status == http.StatusNotFound {
+			if failure, ok := errors.AsType[pageError](err); ok && (failure.status == http.StatusNotFound || failure.status == http.StatusGone) {
 				if err = d.config.ConfirmLedger(request.Context()); err == nil {
 					err = build(current, request.URL.Query())
 				} else {

@@ -7,6 +7,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/webpage"
 )
 
@@ -33,6 +34,22 @@ func SelectDownloadURL(ownURL string, ownState audit.State, snapshot *audit.Snap
 		return ownURL
 	}
 	return ""
+}
+
+// FindOwnState returns the state of the server with key. One that is not admitted counts as removed.
+func FindOwnState(snapshot *audit.Snapshot, key signing.PublicKey) audit.State {
+	if own := snapshot.Find(key); own != nil {
+		return own.State
+	}
+	return audit.Removed
+}
+
+// FindReplacement reports whether this mirror must not offer itself, and then returns the result of SelectDownloadURL.
+func FindReplacement(ownURL string, ownState audit.State, snapshot *audit.Snapshot) (baseURL string, isDistrusted bool) {
+	if mayBeTrusted(ownState) {
+		return "", false
+	}
+	return SelectDownloadURL(ownURL, ownState, snapshot), true
 }
 
 // formatManualCommand returns the manual's command for task, for the file or directory at path. query follows a file's URL.

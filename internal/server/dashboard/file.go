@@ -42,8 +42,16 @@ type fileDetail struct {
 func (d *dashboard) newVersionRow(current *page, entry manifest.Entry) versionRow {
 	return versionRow{
 		Entry: entry, Added: d.dateEpoch(entry.AddedEpoch), Superseded: d.dateEpoch(entry.SupersededEpoch),
-		Retired: d.dateEpoch(entry.RetiredEpoch), holderTotal: countHolders(current, entry.Object.ID, entry.StoredEpoch()),
+		Retired: d.dateEpoch(entry.RetiredEpoch), holderTotal: countHolders(current, entry.Object.ID, d.findObjectEpoch(entry)),
 	}
+}
+
+// findObjectEpoch returns the epoch by which inventories name the bytes of entry. It precedes the entry's after a rename.
+func (d *dashboard) findObjectEpoch(entry manifest.Entry) uint64 {
+	if record, exists, err := d.config.Ledger.LookupID(entry.Object.ID); err == nil && exists && record.IsLive() {
+		return record.AddedEpoch
+	}
+	return entry.StoredEpoch()
 }
 
 func countHolders(current *page, id content.ID, addedEpoch uint64) (total holderTotal) {
@@ -70,8 +78,9 @@ func (d *dashboard) buildFileDetail(current *page, tree manifest.Tree, entry man
 		}
 		data.Breadcrumbs[index].IsDeleted = !isDirectory
 	}
-	holders, _ := current.resolver.FindHolders(entry.Object.ID, entry.StoredEpoch())
-	claimants := snapshot.Claimants(entry.Object.ID)
+	objectEpoch := d.findObjectEpoch(entry)
+	holders, _ := current.resolver.FindHolders(entry.Object.ID, objectEpoch)
+	claimants := current.resolver.FindClaimants(entry.Object.ID, objectEpoch)
 	data.ClaimedHolderCount = audit.CountOperators(claimants)
 	for _, status := range holders {
 		data.Holders = append(data.Holders, newServerRow(current, status))

@@ -7,13 +7,13 @@ import (
 	"net/url"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/description"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
 const listingPageSize = 200
@@ -57,21 +57,26 @@ func newLocation(archivePath string) location {
 	return result
 }
 
-func parseEpoch(query url.Values) (uint64, error) {
-	if !query.Has("epoch") {
+// selectEpoch returns the N of ?epoch=N, which state has, or NewestEpoch.
+func (p *page) selectEpoch(state *ledger.State) (uint64, error) {
+	switch version, err := lookup.ParseVersion(p.rawQuery); {
+	case err != nil:
+		return 0, pageError{err, http.StatusBadRequest}
+	case version.Tag != "":
+		return 0, pageError{fmt.Errorf("tag=%q is not supported here: use epoch=N, or /files/PATH?tag=NAME", version.Tag), http.StatusBadRequest}
+	case version.IsLatest():
 		return manifest.NewestEpoch, nil
+	case version.Epoch > state.Header.Epoch:
+		return 0, pageError{fmt.Errorf("epoch=%d is unknown: the newest is %d", version.Epoch, state.Header.Epoch), http.StatusNotFound}
+	default:
+		return version.Epoch, nil
 	}
-	epoch, err := strconv.ParseUint(query.Get("epoch"), 10, 64)
-	if err != nil {
-		return 0, pageError{fmt.Errorf("epoch=%.40q must be a whole number", query.Get("epoch")), http.StatusBadRequest}
-	}
-	return epoch, nil
 }
 
 func (d *dashboard) buildFiles(current *page, query url.Values) error {
 	state := d.config.Ledger.Current()
 	archivePath, tree := strings.Trim(query.Get("path"), "/"), state.Tree
-	epoch, err := parseEpoch(query)
+	epoch, err := current.selectEpoch(state)
 	if err != nil {
 		return err
 	}
@@ -128,7 +133,7 @@ func (d *dashboard) buildListing(current *page, state *ledger.State, directory, 
 	for _, child := range children {
 		row := listingRow{Child: child, Path: path.Join(directory, child.Name), Modified: time.Unix(child.Entry.ModifiedUnix, 0)}
 		if !child.IsDirectory() {
-			row.holderTotal = countHolders(current, child.Entry.Object.ID, child.Entry.StoredEpoch())
+			row.holderTotal = countHolders(current, child.Entry.Object.ID, d.findObjectEpoch(child.Entry))
 			row.IsNew = row.HolderCount < current.Status.Repair.HolderTarget && d.isNew(current.Now, child.Entry)
 		}
 		data.Rows = append(data.Rows, row)

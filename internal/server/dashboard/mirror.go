@@ -36,6 +36,9 @@ func (d *dashboard) newMirrorDetail(current *page, status *audit.ServerStatus) m
 		if finding, err := found.Verify(current.Status.ArchiveID); err == nil {
 			route := "/v1/evidence/" + status.Key.String()
 			detail.Explanation, detail.EvidenceLink, detail.EvidenceURL = finding.Explanation, current.Base+route, current.PublicURL+route
+			if !mayBeTrusted(audit.State(current.Status.Server.State)) && current.DownloadURL != "" {
+				detail.EvidenceLink, detail.EvidenceURL = current.DownloadURL+route, current.DownloadURL+route
+			}
 		}
 	}
 	return detail

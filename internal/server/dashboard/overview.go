@@ -43,6 +43,8 @@ type overview struct {
 	AvailableVoterCount, LackingVoterCount int
 	// UnverifiedVoterCount of the available voters fail their audits, which is the first sign of an outage.
 	UnverifiedVoterCount int
+	// IsIsolated means that this mirror has no certificate and reaches fewer than half of the voters, or only one, so the others may still save.
+	IsIsolated           bool
 	Bars                 []bar
 	ChartWidth, Baseline int
 	Repairs              []repairRow
@@ -62,6 +64,7 @@ func (d *dashboard) buildOverview(current *page, _ url.Values) error {
 		UnavailableDelay: strings.TrimSpace(humanize.RelTime(current.Now, current.Now.Add(d.resolvePolicy().UnavailableDelay), "", "")),
 		ChartWidth:       max(len(counts), 8) * barPitch, Baseline: chartBaseline,
 	}
+	data.IsIsolated = current.Status.IsUnconfirmed && (2*data.AvailableVoterCount < consensus.VoterCount || data.AvailableVoterCount < 2)
 	for _, status := range snapshot.Servers {
 		isVoter := snapshot.Members.Operators[status.OperatorIndex].Voter == status.Key
 		isSameServer := func(missing protocol.ServerReport) bool { return missing.ID == status.Key }

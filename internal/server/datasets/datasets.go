@@ -50,6 +50,7 @@ type Config struct {
 	ArchiveName string
 	Catalog     lookup.Catalog
 	History     lookup.History
+	FindTag     lookup.TagFinder
 	Reader      search.Reader
 	Logger      *slog.Logger
 	// PublicURL is set on a mirror, which also has a dashboard.
@@ -123,11 +124,10 @@ type page struct {
 	IsMirror bool
 	// DownloadBase is like Base, or the URL of a more trusted mirror. It is "" if no mirror may be trusted.
 	DownloadBase string
-	// Epoch is the newest one. IsConfirmed is set if no later one can exist.
-	Epoch       uint64
-	IsConfirmed bool
-	Notices     []string
-	Data        any
+	// View is of the newest epoch.
+	lookup.View
+	Notices []string
+	Data    any
 
 	request *http.Request
 	query   url.Values
@@ -184,7 +184,7 @@ func (s *Site) renderPage(header http.Header, request *http.Request, build func(
 		current.Notices = s.config.ListWarnings()
 	}
 	var err error
-	if current.Epoch, current.IsConfirmed, err = s.config.Catalog.ConfirmEpoch(ctx); err == nil {
+	if current.View, err = lookup.OpenView(ctx, s.config.Catalog, lookup.LatestEpoch); err == nil {
 		if !current.IsConfirmed {
 			header.Set(protocol.UnconfirmedHeader, "1")
 			current.Notices = append(current.Notices, fmt.Sprintf("This server cannot confirm that epoch %d is the newest, so this page may be out of date.", current.Epoch))
@@ -211,10 +211,8 @@ func describeError(err error, logger *slog.Logger) (status int, message string) 
 	switch refusal, isRefusal := errors.AsType[*httpserver.StatusError](err); {
 	case isRefusal:
 		return refusal.Status, refusal.Message
-	case errors.Is(err, lookup.ErrNotFound):
-		return http.StatusNotFound, err.Error()
-	case errors.Is(err, lookup.ErrRetired):
-		return http.StatusGone, err.Error()
+	case lookup.FindStatus(err) != 0:
+		return lookup.FindStatus(err), err.Error()
 	case errors.Is(err, model.ErrUnavailable):
 		return http.StatusServiceUnavailable, "no mirror of the archive answers this server"
 	case errors.Is(err, context.DeadlineExceeded):
@@ -226,7 +224,7 @@ func describeError(err error, logger *slog.Logger) (status int, message string) 
 // resolve answers in the page's epoch or a later one. On an idle mirror, each Resolve would ask the voters for a certificate again.
 func (s *Site) resolve(ctx context.Context, current *page, reference lookup.Reference) (lookup.File, error) {
 	if replica, ok := s.config.Catalog.(lookup.Replica); ok {
-		if file, epoch, err := replica.ResolveLocally(reference); epoch >= current.Epoch {
+		if file, epoch, err := replica.ResolveLocally(reference); epoch >= current.Epoch && (err == nil || lookup.IsMiss(err)) {
 			return file, err
 		}
 	}

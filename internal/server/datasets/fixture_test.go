@@ -65,8 +65,9 @@ func newFixture(t *testing.T) *fixture {
 
 func startFixture(t testing.TB, store *ledgertest.Ledger) *fixture {
 	f := &fixture{ledger: store}
+	files := &catalog.Ledger{Ledger: store.Ledger, Catchup: f, Freshness: f}
 	f.startSite(t, Config{
-		ArchiveName: "Open Climate Data", Catalog: &catalog.Ledger{Ledger: store.Ledger, Catchup: f, Freshness: f}, History: taggedHistory{catalog.LedgerHistory{Ledger: store.Ledger}},
+		ArchiveName: "Open Climate Data", Catalog: files, FindTag: catalog.NewLedgerTagFinder(files), History: taggedHistory{catalog.LedgerHistory{Ledger: store.Ledger}},
 		Reader: f, Logger: slog.New(slog.DiscardHandler), PublicURL: publicURL,
 		IndexDirectory: filepath.Join(t.TempDir(), "search"), GetStoredEpoch: func() uint64 { return store.Current().Header.Epoch },
 	})

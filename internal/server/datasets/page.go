@@ -20,7 +20,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/zipstream"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/search"
 )
@@ -33,8 +32,13 @@ type dataSetPage struct {
 	description.Description
 	lookup.Totals
 	Directory string
-	Epoch     uint64
-	IsPinned  bool
+	lookup.View
+	// Tag is the name by which the request has selected Epoch, if any.
+	Tag string
+	// Retirement describes the file at RetiredPath.
+	Retirement string
+	// HasNewestPage is set if the directory is a data set in the newest epoch.
+	HasNewestPage bool
 	// Tags is newest first.
 	Tags            []lookup.Tag
 	OmittedTagCount int
@@ -66,9 +70,12 @@ func (s *Site) buildDataSet(ctx context.Context, current *page) error {
 	if err := current.holdSlot(s.pages.Acquire(ctx)); err != nil {
 		return err
 	}
+	if err := s.selectVersion(ctx, current, data); err != nil {
+		return err
+	}
 	sources, err := s.findSources(ctx, current, data)
 	if err == nil {
-		err = s.completeDataSet(ctx, current, data, sources)
+		err = data.ConvertMiss(s.completeDataSet(ctx, current, data, sources))
 	}
 	if errors.Is(err, lookup.ErrNotFound) && data.Directory == "" && !data.IsPinned {
 		current.slots[0].Release()
@@ -77,68 +84,75 @@ func (s *Site) buildDataSet(ctx context.Context, current *page) error {
 	return err
 }
 
-// findSources selects the epoch, and returns the descriptions and then the README. A version from before the first description has none.
-func (s *Site) findSources(ctx context.Context, current *page, data *dataSetPage) (sources []*source, err error) {
-	if data.Tags, err = s.config.History.ListTags(ctx, data.Directory, current.Epoch); err != nil {
-		return nil, err
-	}
-	if err := data.selectEpoch(current); err != nil {
-		return nil, err
-	}
-	resolveNames := func(names []string, epoch uint64) (found []*source, miss error) {
-		miss = fmt.Errorf("data set %q: %w: no such directory has a %s", data.Directory, lookup.ErrNotFound, strings.Join(description.Names, " or a "))
-		for _, name := range names {
-			switch file, err := s.resolve(ctx, current, lookup.Reference{Path: manifest.FormatPrefix(data.Directory) + name, Epoch: epoch}); {
-			case err == nil:
-				found = append(found, &source{file: file})
-			case !lookup.IsMiss(err):
-				return nil, err
-			case errors.Is(err, lookup.ErrRetired):
-				miss = err
-			}
-		}
-		if len(found) > 0 {
-			return found, nil
-		}
-		return nil, miss
-	}
-	sources, err = resolveNames(description.Names, data.Epoch)
-	if data.IsPinned && lookup.IsMiss(err) {
-		if _, latestErr := resolveNames(description.Names, current.Epoch); !lookup.IsMiss(latestErr) {
-			err = latestErr
-		}
-	}
-	if err != nil && !current.IsConfirmed {
-		err = lookup.ConvertUnconfirmedNotFound(err, lookup.LatestEpoch, current.Epoch)
-	}
+// selectVersion applies ?epoch=N or ?tag=NAME, and lists the tags.
+func (s *Site) selectVersion(ctx context.Context, current *page, data *dataSetPage) error {
+	version, err := lookup.ParseVersion(current.request.URL.RawQuery)
 	if err != nil {
+		return err
+	}
+	if data.Tags, err = s.config.History.ListTags(ctx, data.Directory, current.Epoch); err != nil {
+		return err
+	}
+	data.Tag = version.Tag
+	if index := slices.IndexFunc(data.Tags, func(tag lookup.Tag) bool { return tag.Name == data.Tag }); index >= 0 {
+		version.Epoch = data.Tags[index].Epoch
+	} else if data.Tag != "" { // A directory above may have it.
+		if version.Epoch, err = s.config.FindTag(ctx, data.Directory, data.Tag); err != nil {
+			return err
+		}
+	}
+	data.View, err = current.SelectEpoch(ctx, s.config.Catalog, version.Epoch)
+	return err
+}
+
+// resolveSources returns the files of directory in epoch that have one of names. retirement is the error of a retired one.
+func (s *Site) resolveSources(ctx context.Context, current *page, directory string, names []string, epoch uint64) (found []*source, retirement, _ error) {
+	for _, name := range names {
+		switch file, err := s.resolve(ctx, current, lookup.Reference{Path: manifest.FormatPrefix(directory) + name, Epoch: epoch}); {
+		case err == nil:
+			found = append(found, &source{file: file})
+		case errors.Is(err, lookup.ErrRetired):
+			retirement = err
+		case !lookup.IsMiss(err):
+			return nil, nil, err
+		}
+	}
+	return found, retirement, nil
+}
+
+// findSources returns the descriptions and then the README. A version from before the first description has none.
+func (s *Site) findSources(ctx context.Context, current *page, data *dataSetPage) ([]*source, error) {
+	sources, retirement, err := s.resolveSources(ctx, current, data.Directory, description.Names, data.Epoch)
+	newestSources := sources
+	if err == nil && data.Epoch != current.Epoch {
+		newestSources, _, err = s.resolveSources(ctx, current, data.Directory, description.Names, current.Epoch)
+	}
+	switch data.HasNewestPage = len(newestSources) > 0; {
+	case err != nil:
 		return nil, err
+	case len(sources) == 0 && retirement != nil:
+		return nil, data.ConvertMiss(retirement)
+	case len(sources) == 0 && !data.HasNewestPage: // A later description would give this version a page.
+		return nil, current.ConvertMiss(fmt.Errorf("data set %q: %w: no such directory has a %s", data.Directory, lookup.ErrNotFound, strings.Join(description.Names, " or a ")))
 	}
-	readmes, err := resolveNames(search.ReadmeNames, data.Epoch)
-	if lookup.IsMiss(err) {
-		err = nil
-	}
+	readmes, _, err := s.resolveSources(ctx, current, data.Directory, search.ReadmeNames, data.Epoch) // The totals count a retired one.
 	return append(sources, readmes[:min(1, len(readmes))]...), err
 }
 
-// selectEpoch applies ?epoch=N or ?tag=NAME.
-func (d *dataSetPage) selectEpoch(current *page) (err error) {
-	hasEpoch, hasTag := current.query.Has("epoch"), current.query.Has("tag")
-	d.Epoch, d.IsPinned = current.Epoch, hasEpoch || hasTag
-	switch index := slices.IndexFunc(d.Tags, func(tag lookup.Tag) bool { return tag.Name == current.query.Get("tag") }); {
-	case hasEpoch && hasTag:
-		return httpserver.NewStatusError(http.StatusBadRequest, "epoch and tag must not both be set")
-	case hasEpoch:
-		if d.Epoch, err = plain.ParseEpoch(current.query.Get("epoch")); err == nil && d.Epoch > current.Epoch {
-			err = fmt.Errorf("epoch=%d: %w: the newest is %d", d.Epoch, lookup.ErrNotFound, current.Epoch)
-		}
-	case index >= 0:
-		d.Epoch = d.Tags[index].Epoch
-	case hasTag:
-		err = fmt.Errorf("tag=%.120q of directory=%q: %w", current.query.Get("tag"), d.Directory, lookup.ErrNotFound)
+// measureVersion sets the totals. It fails if the version has no readable file.
+func (s *Site) measureVersion(ctx context.Context, current *page, data *dataSetPage) (err error) {
+	if data.Totals, err = s.config.History.MeasureDirectory(ctx, data.Directory, data.View); err != nil {
+		return err
 	}
-	if err != nil && !current.IsConfirmed {
-		return lookup.ConvertUnconfirmedNotFound(err, lookup.LatestEpoch, current.Epoch)
+	if data.FileCount == 0 {
+		return fmt.Errorf("directory=%q: %w in epoch=%d", data.Directory, lookup.ErrNotFound, data.Epoch)
+	}
+	if data.RetiredCount == 0 {
+		return nil
+	}
+	_, err = s.resolve(ctx, current, lookup.Reference{Path: data.RetiredPath, Epoch: data.Epoch})
+	if errors.Is(err, lookup.ErrRetired) && data.RetiredCount < data.FileCount {
+		data.Retirement, err = err.Error(), nil
 	}
 	return err
 }
@@ -159,15 +173,9 @@ func (s *Site) completeDataSet(ctx context.Context, current *page, data *dataSet
 		})
 	}
 	reads.Go(func() (err error) { address, err = s.config.Catalog.FindAddress(ctx); return err })
-	reads.Go(func() (err error) {
-		data.Totals, err = s.config.History.MeasureDirectory(ctx, data.Directory, data.Epoch)
-		return err
-	})
+	reads.Go(func() error { return s.measureVersion(ctx, current, data) })
 	if err := reads.Wait(); err != nil {
 		return err
-	}
-	if data.FileCount == 0 {
-		return fmt.Errorf("directory=%q: %w in epoch=%d", data.Directory, lookup.ErrNotFound, data.Epoch)
 	}
 	if err := current.holdSlot(s.renders.Acquire(ctx)); err != nil {
 		return err
@@ -216,14 +224,22 @@ func (d *dataSetPage) addCitation(current *page, baseURL string) {
 	directory := httpwire.EscapePath(d.Directory)
 	d.PageURL = baseURL + "/datasets/" + directory
 	d.VersionURL = fmt.Sprintf("%s?epoch=%d", d.PageURL, d.Epoch)
-	if tag := current.query.Get("tag"); tag != "" {
-		d.VersionURL, d.Version = d.PageURL+"?tag="+httpwire.EscapeSegment(tag), cmp.Or(d.Version, tag)
+	if d.Tag != "" { // A description may keep the version of an earlier release, and a tag names only one.
+		d.VersionURL, d.Version = d.PageURL+"?tag="+httpwire.EscapeSegment(d.Tag), selectVersionName(d.Version, d.Tag)
 	}
-	if current.DownloadBase != "" && d.FileCount <= zipstream.MaxFileCount {
+	if current.DownloadBase != "" && d.RetiredCount == 0 && d.FileCount <= zipstream.MaxFileCount {
 		d.ZIPURL = fmt.Sprintf("%s/epochs/%d/zip/%s", baseURL, d.Epoch, directory)
 	}
 	d.Citation, d.BibTeX = d.FormatCitation(d.VersionURL), d.FormatBibTeX(d.Directory, d.VersionURL)
 	d.LinkedData = d.buildLinkedData(current.Archive, baseURL)
+}
+
+// selectVersionName returns the name under which the version with tag is cited. describedName may differ from tag only by a leading "v".
+func selectVersionName(describedName, tag string) string {
+	if describedName != "" && strings.TrimLeft(describedName, "vV") == strings.TrimLeft(tag, "vV") {
+		return describedName
+	}
+	return tag
 }
 
 // SelectCanonicalURL returns the URL under which a search engine should list the page.

@@ -93,7 +93,7 @@ func TestReadmeHasNoMarkupOrUnsafeLinkOfItsOwn(t *testing.T) {
 		"<script>a</script>\n\nb <b>c":      "<p>&lt;script&gt;a&lt;/script&gt;</p>\n<p>b &lt;b&gt;c</p>",
 		"[a](JavaScript&colon;b) <ssh://c>": `<p><a href="" rel="nofollow">a</a> ssh://c</p>`,
 		"[![a](http://b/c.png)](/d) ![](e)": `<p><a href="F/d" rel="nofollow"><em>a</em></a> <a href="F/e" rel="nofollow">image</a></p>`,
-		"# a":                               "<h3>a</h3>",
+		"# a":                               `<h3 id="readme-a">a</h3>`,
 	} {
 		if actual := strings.TrimSpace(string(renderReadme("README.md", source, "F/"))); actual != expected {
 			t.Errorf("renderReadme(%q) = %q, expected %q", source, actual, expected)

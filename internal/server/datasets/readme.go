@@ -5,8 +5,10 @@ import (
 	"io"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/yuin/goldmark"
 	"github.com/yuin/goldmark/ast"
@@ -40,7 +42,11 @@ func renderReadme(name, content, filesLink string) template.HTML {
 			}
 			return ast.WalkContinue, nil
 		})
+		headingCounts := map[string]int{}
 		for _, node := range nodes {
+			if heading, isHeading := node.(*ast.Heading); isHeading {
+				heading.SetAttributeString("id", formatHeadingID(string(heading.Lines().Value(source)), headingCounts))
+			}
 			rewriteNode(node, source, filesLink)
 		}
 		var output boundedBuilder
@@ -49,6 +55,26 @@ func renderReadme(name, content, filesLink string) template.HTML {
 		}
 	}
 	return template.HTML("<pre>" + template.HTMLEscapeString(content) + "</pre>")
+}
+
+// fragmentPrefix keeps the IDs of a README apart from those of the page.
+const fragmentPrefix = "readme-"
+
+// formatHeadingID returns the anchor that GitHub gives a heading, after fragmentPrefix. counts has the earlier headings.
+func formatHeadingID(title string, counts map[string]int) string {
+	id := strings.Map(func(character rune) rune {
+		switch {
+		case character == ' ':
+			return '-'
+		case character == '-', character == '_', unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark):
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, title)
+	if counts[id]++; counts[id] > 1 {
+		id += "-" + strconv.Itoa(counts[id]-1)
+	}
+	return fragmentPrefix + id
 }
 
 // isCheapToParse bounds the parser's quadratic costs: each link may scan the rest of its line, a table pads each row,
@@ -132,6 +158,8 @@ func resolveLink(destination []byte, filesLink string) []byte {
 	switch parsed, err := url.Parse(target); {
 	case err != nil || !slices.Contains([]string{"", "http", "https", "ftp", "mailto"}, parsed.Scheme):
 		return nil
+	case len(destination) > 1 && destination[0] == '#':
+		return []byte("#" + fragmentPrefix + strings.ToLower(string(destination[1:])))
 	case parsed.Scheme != "" || parsed.Host != "" || parsed.Path == "":
 		return destination
 	case filesLink == "":

@@ -1,6 +1,7 @@
 package datasets
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/plain"
@@ -29,7 +31,13 @@ func (s *Site) buildSitemap(ctx context.Context, current *page) error {
 	if err != nil {
 		return err
 	}
-	ownURL := plain.EscapeXML(s.findOwnURL(current.request, address))
+	ownURL := s.findOwnURL(current.request, address)
+	if current.DownloadBase != current.Base { // This mirror is not verified.
+		if ownURL = cmp.Or(address, current.downloadURL); ownURL == "" {
+			return publicerror.Errorf("this mirror may not be trusted, and knows no verified one")
+		}
+	}
+	ownURL = plain.EscapeXML(ownURL)
 	if err := current.holdSlot(s.searches.Acquire(ctx)); err != nil {
 		return err
 	}

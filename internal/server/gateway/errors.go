@@ -25,10 +25,8 @@ func describeError(err error, logger *slog.Logger) httpserver.StatusError {
 		described.Status, described.RetryAfter = refusal.Status, refusal.RetryAfter
 	case errors.As(err, new(verified.BlockedError)):
 		described.Status = http.StatusUnavailableForLegalReasons
-	case errors.Is(err, lookup.ErrNotFound), errors.Is(err, lookup.ErrIsDirectory):
-		described.Status = http.StatusNotFound
-	case errors.Is(err, lookup.ErrRetired):
-		described.Status = http.StatusGone
+	case lookup.FindStatus(err) != 0:
+		described.Status = lookup.FindStatus(err)
 	case !errors.Is(err, limits.ErrResponseMemoryFull):
 		described.Message = publicerror.Describe(markUnavailable(err), logger)
 	}
@@ -48,7 +46,7 @@ const maxNamedServerCount = 24
 
 // markUnavailable adds a public text to the failure of a read, whose own text may name local addresses.
 func markUnavailable(err error) error {
-	if failed, ok := errors.AsType[*download.Error](err); ok {
+	if failed, ok := errors.AsType[*download.Error](err); ok && len(failed.Failures) > 0 {
 		var asked []string
 		for _, failure := range failed.Failures[:min(len(failed.Failures), maxNamedServerCount)] {
 			asked = append(asked, failure.Mirror.URL)

@@ -51,6 +51,8 @@ type Config struct {
 	PublicURL string
 	// FindTag is required by a request with ?tag=NAME.
 	FindTag lookup.TagFinder
+	// FindReplacement is that of [listing.Handler].
+	FindReplacement func() (baseURL string, isDistrusted bool)
 	// Bandwidth paces the responses, and Serve runs it. The default has no rate.
 	Bandwidth *bandwidth.Limiter
 	// Usage, if set, counts what is sent to readers.
@@ -105,13 +107,13 @@ func New(config Config) (*Gateway, error) {
 		FormatSuspects: config.FormatSuspects,
 	}}
 	files := plain.NewFiles(plain.Config{
-		Catalog: config.Catalog, Replica: replica, Reader: reader, ServerID: config.ServerID, HasHTTPSURL: httpwire.IsHTTPS(config.PublicURL), Redirects: config.Redirects, Usage: config.Usage,
+		Catalog: config.Catalog, Reader: reader, ServerID: config.ServerID, HasHTTPSURL: httpwire.IsHTTPS(config.PublicURL), Redirects: config.Redirects, Usage: config.Usage,
 	})
 	pathPrefix := strings.TrimRight(publicURL.Path, "/")
 	serviceRoute := newPlainRoute("", func(r *plain.Request, path string) error {
 		return s3.ServeService(r, strings.TrimPrefix(path, pathPrefix))
 	})
-	routes := listRoutes(g.Objects, files, config.FindTag)
+	routes := listRoutes(g.Objects, files, config)
 	for prefix, handler := range config.Streamed {
 		routes = append(routes, newStreamedRoute(prefix, handler))
 	}
@@ -130,8 +132,9 @@ func New(config Config) (*Gateway, error) {
 	return g, nil
 }
 
-func listRoutes(verifying *objects.Handler, files *plain.Files, findTag lookup.TagFinder) []httpserver.Route {
-	listings := listing.New(files.Catalog)
+func listRoutes(verifying *objects.Handler, files *plain.Files, config Config) []httpserver.Route {
+	listings, findTag := listing.New(files.Catalog), config.FindTag
+	listings.FindReplacement = config.FindReplacement
 	paths := &pathRouter{files: files, listings: listings, s3: &s3.Handler{Files: files, Listings: listings}, zips: zipstream.New(files.Catalog, files.Reader, files.Selector, files.Usage)}
 	root := newPlainRoute("/files", addTagRedirect(findTag, paths.serveLatestRoot))
 	root.IsExact = true
@@ -151,7 +154,13 @@ func listRoutes(verifying *objects.Handler, files *plain.Files, findTag lookup.T
 }
 
 func newPlainRoute(prefix string, handle func(r *plain.Request, rest string) error) httpserver.Route {
-	return httpserver.Route{Prefix: prefix, Handle: func(r *httpserver.Request, rest string) error { return handle(plain.NewRequest(r), rest) }}
+	return httpserver.Route{Prefix: prefix, Handle: func(r *httpserver.Request, rest string) (err error) {
+		request := plain.NewRequest(r)
+		if request.Selected, err = lookup.ParseVersion(r.RawQuery); err != nil {
+			return err
+		}
+		return handle(request, rest)
+	}}
 }
 
 // Serve is [httpserver.Server.Serve] with the maintenance of the cache, which it closes.

@@ -22,17 +22,13 @@ type pathRouter struct {
 
 // serveLatestPath serves /files/PATH, which ?epoch=N may pin.
 func (h *pathRouter) serveLatestPath(r *plain.Request, rest string) error {
-	epoch, err := plain.ParseEpochQuery(r.RawQuery)
-	if err != nil {
-		return err
-	}
-	return h.servePath(r, rest, epoch)
+	return h.servePath(r, rest, r.Selected.Epoch)
 }
 
 // servePinnedPath serves /epochs/N/files/PATH and /epochs/N/zip/DIRECTORY.
 func (h *pathRouter) servePinnedPath(r *plain.Request, rest string) error {
 	epochText, rest, _ := strings.Cut(rest, "/")
-	epoch, err := plain.ParseEpoch(epochText)
+	epoch, err := r.Selected.PinToEpoch(epochText)
 	if err != nil {
 		return err
 	}
@@ -44,7 +40,7 @@ func (h *pathRouter) servePinnedPath(r *plain.Request, rest string) error {
 		if err != nil {
 			return err
 		}
-		return h.listings.RunInEpoch(r, epoch, func(epoch uint64, _ bool) error { return h.zips.Serve(r, directory, epoch) })
+		return r.RunInView(h.files.Catalog, epoch, func(view lookup.View) error { return h.zips.Serve(r, directory, view) })
 	}
 	rest, ok := strings.CutPrefix(rest, "files/")
 	if !ok && r.IsS3Client {
@@ -58,11 +54,7 @@ func (h *pathRouter) servePinnedPath(r *plain.Request, rest string) error {
 
 // serveLatestRoot serves /files without a trailing slash.
 func (h *pathRouter) serveLatestRoot(r *plain.Request, _ string) error {
-	epoch, err := plain.ParseEpochQuery(r.RawQuery)
-	if err != nil {
-		return err
-	}
-	return h.serveRoot(r, epoch)
+	return h.serveRoot(r, r.Selected.Epoch)
 }
 
 func (h *pathRouter) serveRoot(r *plain.Request, epoch uint64) error {
@@ -102,6 +94,9 @@ func (h *pathRouter) servePath(r *plain.Request, rawPath string, epoch uint64) e
 func (h *pathRouter) serveVersionRoute(r *plain.Request, rest string) error {
 	if err := r.CutVersion(rest); err != nil {
 		return err
+	}
+	if r.Selected.Tag != "" {
+		return fmt.Errorf("%w: tag=%q has no effect under %s", lookup.ErrMalformedVersion, r.Selected.Tag, plain.VersionRoute)
 	}
 	if rest, isLatest := strings.CutPrefix(r.Path, "/files/"); isLatest {
 		return h.serveLatestPath(r, rest)

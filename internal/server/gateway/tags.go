@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
@@ -16,28 +15,21 @@ import (
 // of a listing and a resumed download stay in the tag's epoch.
 func addTagRedirect(findTag lookup.TagFinder, handle func(r *plain.Request, rawPath string) error) func(*plain.Request, string) error {
 	return func(r *plain.Request, rawPath string) error {
-		if r.RawQuery == "" {
-			return handle(r, rawPath)
-		}
-		// A tag may have a plus sign, and no space.
-		query, _ := url.ParseQuery(strings.ReplaceAll(r.RawQuery, "+", "%2B")) // A malformed parameter is left out.
-		if !query.Has("tag") {
+		if r.Selected.Tag == "" {
 			return handle(r, rawPath)
 		}
 		path, err := plain.CleanPath(rawPath)
 		if err != nil {
 			return err
 		}
-		if err := (changeset.Tag{Directory: path, Name: query.Get("tag")}).Validate(); err != nil {
+		if err := (changeset.Tag{Directory: path, Name: r.Selected.Tag}).Validate(); err != nil {
 			return httpserver.NewStatusError(http.StatusBadRequest, "%v", err)
 		}
-		if query.Has("epoch") || len(query["tag"]) > 1 {
-			return httpserver.NewStatusError(http.StatusBadRequest, "tag=%.120q and epoch=%.120q must name one version", query["tag"], query["epoch"])
-		}
-		epoch, err := findTag(r.Context, path, query.Get("tag"))
+		epoch, err := findTag(r.Context, path, r.Selected.Tag)
 		if err != nil {
 			return err
 		}
+		query, _ := url.ParseQuery(r.RawQuery) // Another parameter is left out if it is malformed.
 		query.Del("tag")
 		query.Set("epoch", strconv.FormatUint(epoch, 10))
 		location := "?" + query.Encode() // It keeps the URL that the client used in front of a proxy.

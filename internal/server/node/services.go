@@ -286,6 +286,10 @@ func (n *node) buildGateway(s *Services) (err error) {
 			},
 		},
 		Bandwidth: s.bandwidth, Usage: s.meter.Record, FindTag: catalog.NewLedgerTagFinder(s.catalog),
+		FindReplacement: func() (string, bool) {
+			snapshot := s.Auditor.Snapshot()
+			return dashboard.FindReplacement(n.config.Public.URL, dashboard.FindOwnState(snapshot, n.key.Public()), snapshot)
+		},
 		FormatSuspects: func() string { return download.FormatSuspects(s.downloader) },
 	})
 	if err != nil {
@@ -331,13 +335,10 @@ func buildAPI(n *node, s *Services) (*api.Handler, error) {
 	}
 	s.pages = datasets.Register(s.routes, datasets.Config{
 		ArchiveName: n.archive.Genesis.Name, Catalog: s.catalog, History: catalog.LedgerHistory{Ledger: s.Ledger}, Reader: s.gateway.Reader, Logger: n.logger,
-		IndexDirectory: filepath.Join(n.config.DataDirectory, "search"), GetStoredEpoch: func() uint64 { return s.Ledger.Current().Header.Epoch },
+		FindTag: catalog.NewLedgerTagFinder(s.catalog), IndexDirectory: filepath.Join(n.config.DataDirectory, "search"), GetStoredEpoch: func() uint64 { return s.Ledger.Current().Header.Epoch },
 		PublicURL: n.config.Public.URL, FindDownloadURL: func() string {
-			snapshot, ownState := s.Auditor.Snapshot(), audit.Removed
-			if own := snapshot.Find(n.key.Public()); own != nil {
-				ownState = own.State
-			}
-			return dashboard.SelectDownloadURL(n.config.Public.URL, ownState, snapshot)
+			snapshot := s.Auditor.Snapshot()
+			return dashboard.SelectDownloadURL(n.config.Public.URL, dashboard.FindOwnState(snapshot, n.key.Public()), snapshot)
 		},
 		ListWarnings: func() []string {
 			status, err := apiHandler.BuildStatus()

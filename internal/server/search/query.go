@@ -102,7 +102,8 @@ func ParseQuery(text string) (query Query, _ error) {
 	for _, field := range strings.Fields(foldText(strings.ReplaceAll(text, "\x00", " "))) {
 		field = trimPunctuation(field)
 		parsed, literals := word{text: field}, []string{field}
-		if strings.ContainsAny(field, wildcards) && doublestar.ValidatePattern(field) {
+		isTemplate := strings.Count(field, "{") > 1 && !strings.ContainsAny(field, ",*?[") // Such as the name {x}{y}.json.
+		if strings.ContainsAny(field, wildcards) && !isTemplate && doublestar.ValidatePattern(field) {
 			if strings.Count(field, "{") > 1 { // Each multiplies the time of a match.
 				return query, fmt.Errorf("pattern=%q must have at most one list in braces", field)
 			}

@@ -1,4 +1,4 @@
-// Package listing chooses the epoch of a listing, and sends a directory as an HTML page.
+// Package listing sends a directory as an HTML page.
 package listing
 
 import (
@@ -16,6 +16,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/description"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
@@ -41,6 +42,8 @@ type Handler struct {
 	catalog lookup.Catalog
 	// Queue bounds the listings that are being read, in any format.
 	Queue *workqueue.Queue
+	// FindReplacement, if set, reports whether this server must not offer itself, and the URL of a verified mirror or "".
+	FindReplacement func() (baseURL string, isDistrusted bool)
 }
 
 // New returns a Handler.
@@ -49,50 +52,25 @@ func New(catalog lookup.Catalog) *Handler {
 	if _, isReplica := catalog.(lookup.Replica); isReplica {
 		config.SlotCount = workqueue.ComputeSlotCount()
 	}
-	return &Handler{catalog, workqueue.New(config)}
-}
-
-// RunInEpoch calls list with epoch, or with the newest one for LatestEpoch. It reports ErrNotFound for
-// the newest epoch, or an unknown one, only if the catalog is fresh. Any listing shows later retirements, so it is otherwise marked.
-func (h *Handler) RunInEpoch(r *plain.Request, epoch uint64, list func(epoch uint64, isConfirmed bool) error) error {
-	if _, isReplica := h.catalog.(lookup.Replica); epoch != lookup.LatestEpoch && !isReplica {
-		return list(epoch, true) // Such a Catalog looks for an unknown epoch itself.
-	}
-	knownEpoch, isConfirmed, err := h.catalog.ConfirmEpoch(r.Context)
-	if err == nil && epoch != lookup.LatestEpoch && epoch > knownEpoch {
-		knownEpoch, err = h.catalog.RefreshEpoch(r.Context) // Its command may not have waited.
-	}
-	if err != nil {
-		return err
-	}
-	r.AddConfirmation(isConfirmed)
-	switch {
-	case epoch == lookup.LatestEpoch:
-		err = list(knownEpoch, isConfirmed)
-	case epoch <= knownEpoch:
-		return list(epoch, true)
-	default:
-		err = fmt.Errorf("epoch=%d: %w: the newest is %d", epoch, lookup.ErrNotFound, knownEpoch)
-	}
-	if !isConfirmed {
-		return lookup.ConvertUnconfirmedNotFound(err, epoch, knownEpoch)
-	}
-	return err
+	return &Handler{catalog: catalog, Queue: workqueue.New(config)}
 }
 
 // ServePage sends the HTML listing of directory, which the client has named rawPath.
 func (h *Handler) ServePage(r *plain.Request, directory, rawPath string, epoch uint64) error {
 	page := listingPage{directory: directory, linkPrefixes: listLinkPrefixes(r, rawPath), rootLink: strings.Repeat("../", strings.Count(r.Path, "/")-1)}
-	return h.RunInEpoch(r, epoch, func(epoch uint64, isConfirmed bool) error {
-		page.epoch = epoch
-		return h.sendListing(r, page, isConfirmed)
+	if h.FindReplacement != nil {
+		page.replacementURL, page.isDistrusted = h.FindReplacement()
+	}
+	return r.RunInView(h.catalog, epoch, func(view lookup.View) error {
+		page.view = view
+		return h.sendListing(r, page)
 	})
 }
 
 // sendListing sends a directory as one page, which rclone, wget and fsspec need.
 // The page is measured first: rclone sync deletes the files that a truncated
 // listing lacks, and only Content-Length reveals truncation through every proxy.
-func (h *Handler) sendListing(r *plain.Request, page listingPage, isConfirmed bool) error {
+func (h *Handler) sendListing(r *plain.Request, page listingPage) error {
 	page.catalog, page.bufferBytes = QueuedCatalog{h.catalog, h.Queue}, smallBatchBytes
 	page.linkSuffix = r.FormatEpochQuery()
 	measured := measuringBuffer{socket: r.Socket}
@@ -106,8 +84,8 @@ func (h *Handler) sendListing(r *plain.Request, page listingPage, isConfirmed bo
 	if err != nil {
 		return err
 	}
-	if entryCount == 0 && (page.directory != "" || !isConfirmed) {
-		return fmt.Errorf("directory=%q: %w in epoch=%d", page.directory, lookup.ErrNotFound, page.epoch)
+	if entryCount == 0 && (page.directory != "" || !page.view.IsConfirmed && !page.view.IsPinned) {
+		return fmt.Errorf("directory=%q: %w in epoch=%d", page.directory, lookup.ErrNotFound, page.view.Epoch)
 	}
 	if r.AnswerPreconditions() {
 		return nil
@@ -156,12 +134,15 @@ type listingPage struct {
 	bufferBytes int
 	batchSize   int
 	directory   string
-	epoch       uint64
+	view        lookup.View
 	// linkPrefixes is not empty. Each entry has a link for each, of which the first is visible.
 	linkPrefixes []string
 	linkSuffix   string
 	// rootLink leads from the page to the root of the server.
 	rootLink string
+	// replacementURL and isDistrusted are the result of Handler.FindReplacement.
+	replacementURL string
+	isDistrusted   bool
 }
 
 // maxLinkPrefixCount bounds the links of one entry.
@@ -209,12 +190,14 @@ const listingHeader = `<!DOCTYPE html>
 func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount int, err error) {
 	writer := bufio.NewWriterSize(output, p.bufferBytes)
 	heading := html.EscapeString(strings.TrimSuffix("/"+p.directory, "/") + "/")
-	fmt.Fprintf(writer, listingHeader, heading, p.epoch, strings.ReplaceAll(heading, ":", "&#58;"))
+	fmt.Fprintf(writer, listingHeader, heading, p.view.Epoch, strings.ReplaceAll(heading, ":", "&#58;"))
 	if p.directory != "" {
 		fmt.Fprintf(writer, "<tr><td><a href=\"../%s\">../</a></td></tr>\n", p.linkSuffix)
 	}
-	isDataSet := false
-	err = p.catalog.List(ctx, lookup.ListQuery{Directory: p.directory, Epoch: p.epoch, BatchSize: p.batchSize}, func(entry lookup.ListEntry) (err error) {
+	var directoryHas struct{ description, retiredFile bool }
+	query := p.view.NewListQuery(p.directory)
+	query.BatchSize = p.batchSize
+	err = p.catalog.List(ctx, query, func(entry lookup.ListEntry) (err error) {
 		entryCount++
 		link, name := httpwire.EscapeSegment(entry.Name), html.EscapeString(entry.Name)
 		if entry.IsDirectory {
@@ -228,10 +211,10 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 			_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s/</a></td></tr>\n", link, p.linkSuffix, name)
 			return err
 		}
-		isDataSet = isDataSet || slices.Contains(description.Names, entry.Name)
+		directoryHas.description = directoryHas.description || slices.Contains(description.Names, entry.Name)
 		modified := time.Unix(entry.File.ModifiedUnix, 0).UTC().Format(time.DateTime)
 		if entry.File.IsRetired { // The length stays, since a file may be retired between two renderings.
-			modified = fmt.Sprintf("%-*s", len(modified), "retired")
+			modified, directoryHas.retiredFile = fmt.Sprintf("%-*s", len(modified), "retired"), true
 		}
 		_, err = fmt.Fprintf(writer, "<tr><td><a href=\"%s%s\">%s</a></td><td>%d</td><td>%s</td></tr>\n",
 			link, p.linkSuffix, name, entry.File.Object.Size, modified)
@@ -241,11 +224,26 @@ func (p *listingPage) render(ctx context.Context, output io.Writer) (entryCount 
 		return entryCount, err
 	}
 	// A program that walks the listing follows every link, but submits no form.
-	directory := httpwire.EscapePath(p.directory)
+	directory, root := httpwire.EscapePath(p.directory), p.rootLink
 	fmt.Fprint(writer, "</table>\n")
-	if isDataSet {
-		fmt.Fprintf(writer, "<form action=\"%sdatasets/%s\"><button name=\"epoch\" value=\"%d\">Description and citation</button></form>\n", p.rootLink, directory, p.epoch)
+	if p.isDistrusted {
+		fmt.Fprint(writer, "<p role=\"alert\"><strong>This mirror is excluded or not admitted, so the files below may be wrong.</strong> Use a verified mirror, or mirrormesh get.</p>\n")
+		if p.replacementURL == "" {
+			fmt.Fprint(writer, "</body></html>\n")
+			return entryCount, writer.Flush()
+		}
+		root = html.EscapeString(p.replacementURL) + "/"
+		fmt.Fprintf(writer, "<form action=\"%sepochs/%d/files/%s\"><button>Open on a verified mirror</button></form>\n", root, p.view.Epoch, httpwire.EscapePath(manifest.FormatPrefix(p.directory)))
 	}
-	fmt.Fprintf(writer, "<form action=\"%sepochs/%d/zip/%s\"><button>Download as ZIP</button></form></body></html>\n", p.rootLink, p.epoch, directory)
+	if directoryHas.description {
+		fmt.Fprintf(writer, "<form action=\"%sdatasets/%s\"><button name=\"epoch\" value=\"%d\">Description and citation</button></form>\n", root, directory, p.view.Epoch)
+	}
+	fmt.Fprintf(writer, "<form action=\"%sepochs/%d/zip/%s\">", root, p.view.Epoch, directory)
+	if directoryHas.retiredFile { // The two buttons have one length.
+		fmt.Fprint(writer, "<button disabled>")
+	} else {
+		fmt.Fprint(writer, "<button         >")
+	}
+	fmt.Fprint(writer, "Download as ZIP</button></form></body></html>\n")
 	return entryCount, writer.Flush()
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"net/http"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -26,6 +27,19 @@ var (
 // IsMiss reports whether err says that a reference names no readable file.
 func IsMiss(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrRetired) || errors.Is(err, ErrIsDirectory)
+}
+
+// FindStatus returns the HTTP status of this package's sentinel in err, or 0 if it has none.
+func FindStatus(err error) int {
+	switch {
+	case errors.Is(err, ErrMalformedVersion):
+		return http.StatusBadRequest
+	case errors.Is(err, ErrNotFound), errors.Is(err, ErrIsDirectory):
+		return http.StatusNotFound
+	case errors.Is(err, ErrRetired):
+		return http.StatusGone
+	}
+	return 0
 }
 
 // ConvertUnconfirmedNotFound turns a miss into an error that means "unavailable for now", unless epoch
@@ -88,6 +102,8 @@ type ListQuery struct {
 	// Directory has no trailing slash, and is "" for the root.
 	Directory string
 	Epoch     uint64
+	// MinManifestEpoch is the epoch up to which the entries must show retirements.
+	MinManifestEpoch uint64
 	// AfterName excludes the names up to it. A subdirectory sorts as its name with a trailing slash.
 	AfterName string
 	// IsRecursive selects the files at every depth instead of the children.
@@ -99,7 +115,7 @@ type ListQuery struct {
 // Catalog is the verified manifest and the holder map. An error that wraps none
 // of this package's sentinels means that the answer is unavailable for now.
 type Catalog interface {
-	// Resolve reports a miss in the newest epoch only if that epoch is fresh.
+	// Resolve reports a miss in the newest epoch only if that epoch is fresh. It never takes an epoch for the newest if it knows of a later one.
 	Resolve(ctx context.Context, reference Reference) (File, error)
 	// RefreshEpoch asks other servers, and returns the newest epoch that they prove.
 	RefreshEpoch(ctx context.Context) (uint64, error)
@@ -123,7 +139,7 @@ type Replica interface {
 	Catalog
 	// DescribeLink returns the region and link rate of this server.
 	DescribeLink() protocol.Link
-	// ResolveLocally is Resolve without a freshness certificate. It also
+	// ResolveLocally is Resolve without a freshness certificate, and without a wait for the ledger. It also
 	// returns the epoch of its answer.
 	ResolveLocally(reference Reference) (File, uint64, error)
 	// IsStaged reports whether the holders must store an object that no reader can find.

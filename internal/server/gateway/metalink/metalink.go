@@ -71,15 +71,11 @@ func computePieceLength(size int64) int64 {
 // Serve sends an RFC 5854 document. The file's hash lets aria2 detect a lying mirror, and piece hashes
 // let it recover. They need a read of the whole file, and are sent as they are computed.
 func (h *Handler) Serve(r *plain.Request, rawPath string) error {
-	epoch, err := plain.ParseEpochQuery(r.RawQuery)
-	if err != nil {
-		return err
-	}
 	filePath, err := plain.CleanPath(rawPath)
 	if err != nil {
 		return err
 	}
-	file, err := h.Catalog.Resolve(r.Context, lookup.Reference{Path: filePath, Epoch: epoch})
+	file, err := h.Catalog.Resolve(r.Context, lookup.Reference{Path: filePath, Epoch: r.Selected.Epoch})
 	if err != nil {
 		return err
 	}

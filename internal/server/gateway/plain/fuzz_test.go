@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/httpwire"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 )
 
@@ -23,10 +22,10 @@ func FuzzPathAndEpochQuery(f *testing.F) {
 				}
 			}
 		}
-		if expected, err := ParseEpochQuery(rawQuery); err == nil {
-			formatted := strings.TrimPrefix((&Request{Request: &httpserver.Request{RawQuery: rawQuery}}).FormatEpochQuery(), "?")
-			if actual, err := ParseEpochQuery(formatted); err != nil || actual != expected {
-				t.Errorf("rawQuery=%q: round trip = %d, %v, expected %d", rawQuery, actual, err, expected)
+		if expected, err := lookup.ParseVersion(rawQuery); err == nil {
+			formatted := strings.TrimPrefix((&Request{Selected: expected}).FormatEpochQuery(), "?")
+			if actual, err := lookup.ParseVersion(formatted); err != nil || actual.Epoch != expected.Epoch {
+				t.Errorf("rawQuery=%q: round trip = %+v, %v, expected %+v", rawQuery, actual, err, expected)
 			}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
@@ -44,5 +45,24 @@ func TestACappedServerNamesAnotherHolderAndRedirectsOnlyOnRequest(t *testing.T) 
 				holder.ExpectBody(strings.TrimPrefix(actual.Header.Get("Location"), holder.URL), data)
 			}
 		})
+	}
+}
+
+func TestNoRedirectOfAnUnconfirmedPathDropsTheMark(t *testing.T) {
+	catalog, data := gatewaytest.NewCatalog(), gatewaytest.GenerateData(1000)
+	holder, capped := gatewaytest.StartServer(t, catalog), gatewaytest.StartServer(t, catalog, func(config *gateway.Config) {
+		config.Bandwidth = bandwidth.New(bandwidth.Config{BytesPerMonth: 1, UsageFile: filepath.Join(t.TempDir(), "usage")})
+		config.RedirectAtCap = true
+	})
+	catalog.SetMirrors(capped, holder)
+	gatewaytest.Publish(catalog, "f", data, capped, holder)
+	catalog.IsIsolated.Store(true)
+	if actual := capped.Fetch("GET", "/files/f"); actual.Status != http.StatusTooManyRequests || !strings.Contains(string(actual.Body), holder.URL+"/files/f") {
+		t.Errorf("status=%d body=%q, expected 429 with the path on the holder", actual.Status, actual.Body)
+	}
+	location := holder.Fetch("GET", "/files/f", "User-Agent", "Wget/1.25").Header.Get("Location")
+	catalog.IsIsolated.Store(false)
+	if actual := holder.Fetch("GET", strings.TrimPrefix(location, "..")); actual.Status != http.StatusOK || actual.Header.Get(protocol.UnconfirmedHeader) == "" {
+		t.Errorf("GET %s = %d with %v, expected a marked 200", location, actual.Status, actual.Header)
 	}
 }

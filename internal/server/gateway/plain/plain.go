@@ -9,6 +9,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 
@@ -25,9 +26,7 @@ import (
 
 // Config configures Files. Catalog and Reader are required.
 type Config struct {
-	Catalog lookup.Catalog
-	// Replica is nil unless Catalog is one.
-	Replica  lookup.Replica
+	Catalog  lookup.Catalog
 	Reader   *verified.Reader
 	ServerID signing.PublicKey
 	// HasHTTPSURL is set if the server's public URL is HTTPS.
@@ -79,18 +78,30 @@ func (h *Files) ServeHash(r *Request, kind lookup.ReferenceKind, text string) er
 		return httpserver.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
 	r.isByHash, r.isBySHA256 = true, kind == lookup.BySHA256
-	return h.serveNamedHash(r, lookup.Reference{Kind: kind, Hash: hash}, parseNamedVersion(r.RawQuery))
+	if r.Selected.Epoch != lookup.LatestEpoch {
+		parameters, _ := url.ParseQuery(r.RawQuery) // Without its path, the response only lacks a name.
+		named, err := h.Catalog.Resolve(r.Context, lookup.Reference{Path: parameters.Get("path"), Epoch: r.Selected.Epoch})
+		if err == nil && (kind == lookup.ByBLAKE3 && named.Object.ID == hash || kind == lookup.BySHA256 && named.Object.SHA256 == hash) {
+			return h.serveNamedVersion(r, named)
+		}
+	}
+	return h.ServeReference(r, lookup.Reference{Kind: kind, Hash: hash})
 }
 
-// ServeReference resolves reference and serves its file. If the holders call the file
-// retired, they may be an epoch ahead: it looks for that epoch and resolves again. Their
-// claim is unproven, so it changes the answer only if the manifest agrees.
+// ServeReference resolves reference and serves its file.
 func (h *Files) ServeReference(r *Request, reference lookup.Reference) error {
-	r.isPinned = reference.Kind == lookup.ByPath && reference.Epoch != lookup.LatestEpoch
 	file, err := h.Catalog.Resolve(r.Context, reference)
 	if err != nil {
 		return err
 	}
+	return h.serveResolved(r, reference, file)
+}
+
+// serveResolved serves file, the result of reference. If the holders call the file
+// retired, they may be an epoch ahead: it looks for that epoch and resolves again. Their
+// claim is unproven, so it changes the answer only if the manifest agrees.
+func (h *Files) serveResolved(r *Request, reference lookup.Reference, file lookup.File) error {
+	r.isPinned = reference.Kind == lookup.ByPath && reference.Epoch != lookup.LatestEpoch
 	r.AddConfirmation(!file.IsUnconfirmed)
 	readError := h.serveFile(r, file, reference.Kind)
 	mayBeReplaced := reference.Kind == lookup.ByPath && reference.Epoch == lookup.LatestEpoch && errors.Is(readError, lookup.ErrRetired)

@@ -3,13 +3,13 @@ package plain
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"mime"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -38,7 +38,11 @@ type versionTag struct {
 	id         content.ID
 	addedEpoch uint64
 	pathDigest string
+	// isUnconfirmed makes the mirror repeat the mark of the redirect, which a client that follows it does not see.
+	isUnconfirmed bool
 }
+
+const unconfirmedSuffix = "-unconfirmed"
 
 func computePathDigest(path string) string {
 	digest := sha256.Sum256([]byte(path))
@@ -50,15 +54,16 @@ func formatVersionTag(file lookup.File) string {
 }
 
 func parseVersionTag(text string) (*versionTag, error) {
-	hashText, rest, _ := strings.Cut(text, "-")
+	fields, isUnconfirmed := strings.CutSuffix(text, unconfirmedSuffix)
+	hashText, rest, _ := strings.Cut(fields, "-")
 	epochText, pathDigest, _ := strings.Cut(rest, "-")
 	id, hashErr := signing.ParseHash(hashText)
-	epoch, epochErr := ParseEpoch(epochText)
+	epoch, epochErr := lookup.ParseEpoch(epochText)
 	digest, digestErr := hex.DecodeString(pathDigest)
 	if hashErr != nil || epochErr != nil || digestErr != nil || len(digest) != 8 {
 		return nil, httpserver.NewStatusError(http.StatusBadRequest, "version=%.120q must be a BLAKE3 hash, an epoch and 16 hex digits, joined by hyphens", text)
 	}
-	return &versionTag{id, epoch, hex.EncodeToString(digest)}, nil
+	return &versionTag{id, epoch, hex.EncodeToString(digest), isUnconfirmed}, nil
 }
 
 // shouldRedirect is false for S3 clients, which do not follow redirects.
@@ -76,21 +81,47 @@ func (h *Files) redirectToMirror(r *Request, file lookup.File, described *repres
 	}
 	if !r.isByHash {
 		location += VersionRoute + formatVersionTag(file)
+		if r.isUnconfirmed && !r.isPinned {
+			location += unconfirmedSuffix
+		}
 	}
 	location += httpwire.EscapePath(r.Path)
 	if r.RawQuery != "" {
 		location += "?" + r.RawQuery
 	}
 	r.AddHeader("Digest", described.legacyDigest) // aria2 checks the download against it.
+	if endpoint, isKey := strings.CutSuffix(location, "/files/"+httpwire.EscapePath(file.Path)); isKey && r.isGDAL {
+		return writeS3Redirect(r, location, endpoint)
+	}
 	writeRedirect(r, location)
 	return nil
+}
+
+// writeS3Redirect answers GDAL, whose /vsicurl/ and anonymous /vsis3/ send the same request. The first follows location.
+// The second follows only the error document of S3, for this one file, and keeps its scheme.
+func writeS3Redirect(r *Request, location, endpointURL string) error {
+	_, endpoint, _ := strings.Cut(endpointURL, "://")
+	body := xml.Header + "<Error><Code>TemporaryRedirect</Code><Endpoint>" + EscapeXML(endpoint) + "</Endpoint></Error>"
+	r.AddHeader("Location", location)
+	r.AddHeader("Cache-Control", "no-store")
+	r.AddContentType("application/xml")
+	r.WriteHeader(http.StatusFound, int64(len(body)))
+	_, err := r.Write([]byte(body))
+	return err
 }
 
 // serveTaggedVersion serves r.version, which the stable address selected for reference. If it took that version for the
 // live one, and the path has another now, the reader must retry. Serving that one could splice a resumed download.
 func (h *Files) serveTaggedVersion(r *Request, reference lookup.Reference) error {
-	named := lookup.Reference{Path: reference.Path, Epoch: r.version.addedEpoch}
-	readError := h.serveNamedHash(r, lookup.Reference{Kind: lookup.ByBLAKE3, Hash: r.version.id}, named)
+	r.AddConfirmation(!r.version.isUnconfirmed)
+	file, readError := h.Catalog.Resolve(r.Context, lookup.Reference{Path: reference.Path, Epoch: r.version.addedEpoch})
+	switch {
+	case readError == nil && file.Object.ID == r.version.id:
+		readError = h.serveNamedVersion(r, file)
+	case readError == nil, errors.Is(readError, lookup.ErrNotFound), errors.Is(readError, lookup.ErrIsDirectory):
+		// The stable address has verified the version, so this server has not reached its epoch.
+		return publicerror.Errorf("this server lacks the version of path=%q from epoch=%d; request the original URL again", reference.Path, r.version.addedEpoch)
+	}
 	if !errors.Is(readError, lookup.ErrRetired) || reference.Epoch != lookup.LatestEpoch {
 		return readError
 	}
@@ -104,40 +135,10 @@ func (h *Files) serveTaggedVersion(r *Request, reference lookup.Reference) error
 	}
 }
 
-// parseNamedVersion returns the version that the query of a hash URL names. Its Path is empty if there is none.
-func parseNamedVersion(rawQuery string) lookup.Reference {
-	if rawQuery == "" {
-		return lookup.Reference{}
-	}
-	parameters, _ := url.ParseQuery(rawQuery) // A malformed parameter is ignored.
-	epoch, err := ParseEpoch(parameters.Get("epoch"))
-	if err != nil {
-		return lookup.Reference{}
-	}
-	return lookup.Reference{Path: parameters.Get("path"), Epoch: epoch}
-}
-
-// serveNamedHash serves the file of hashed, with the name, type and date of named if that has the same hash.
-func (h *Files) serveNamedHash(r *Request, hashed, named lookup.Reference) error {
-	var file lookup.File
-	var err error
-	switch {
-	case named.Path == "":
-		return h.ServeReference(r, hashed)
-	case h.Replica != nil:
-		file, _, err = h.Replica.ResolveLocally(named)
-	default:
-		file, err = h.Catalog.Resolve(r.Context, named)
-	}
-	actualHash := file.Object.ID
-	if hashed.Kind == lookup.BySHA256 {
-		actualHash = file.Object.SHA256
-	}
-	if err != nil || actualHash != hashed.Hash {
-		return h.ServeReference(r, hashed)
-	}
+// serveNamedVersion serves file, whose URL does not end in its name or may select another version by itself.
+func (h *Files) serveNamedVersion(r *Request, file lookup.File) error {
 	r.AddHeader("Content-Disposition", mime.FormatMediaType("inline", map[string]string{"filename": path.Base(file.Path)}))
-	return h.ServeReference(r, lookup.Reference{Path: file.Path, Epoch: file.AddedEpoch})
+	return h.serveResolved(r, lookup.Reference{Path: file.Path, Epoch: file.AddedEpoch}, file)
 }
 
 func writeRedirect(r *Request, location string) {
@@ -168,7 +169,11 @@ func (h *Files) offerOtherHolder(r *Request, file lookup.File, refusal error) er
 	if err != nil || len(mirrors) == 0 {
 		return refusal
 	}
-	location := FormatHashURL(mirrors[rand.IntN(len(mirrors))], file)
+	mirror := mirrors[rand.IntN(len(mirrors))]
+	if r.isUnconfirmed && r.livePath != "" { // The holder would confirm the hash of a replaced version.
+		return fmt.Errorf("%w, such as %s/files/%s", refusal, strings.TrimRight(mirror.URL, "/"), httpwire.EscapePath(r.livePath))
+	}
+	location := FormatHashURL(mirror, file)
 	if !h.RedirectAtCap || r.RawQuery == redirectedQuery {
 		return fmt.Errorf("%w, such as %s", refusal, location)
 	}

@@ -26,7 +26,9 @@ type Request struct {
 	*httpserver.Request
 	// These name the programs that need other answers than a web server's. A response that
 	// depends on them has "Vary: User-Agent", or may not be stored.
-	isWget, isCurl, IsRclone, IsS3Client bool
+	isWget, isCurl, isGDAL, IsRclone, IsS3Client bool
+	// Selected is the version in the query.
+	Selected lookup.Version
 	// version is nil outside VersionRoute.
 	version *versionTag
 	// livePath is set if the URL, without its version, names the live file of that path.
@@ -41,7 +43,8 @@ type Request struct {
 func NewRequest(r *httpserver.Request) *Request {
 	agent := r.GetHeader("User-Agent")
 	return &Request{
-		Request: r, isWget: strings.HasPrefix(agent, "Wget/"), isCurl: strings.HasPrefix(agent, "curl/"), IsRclone: strings.HasPrefix(agent, "rclone/"),
+		Request: r, Selected: lookup.Version{Epoch: lookup.LatestEpoch}, isWget: strings.HasPrefix(agent, "Wget/"), isCurl: strings.HasPrefix(agent, "curl/"), IsRclone: strings.HasPrefix(agent, "rclone/"),
+		isGDAL: strings.HasPrefix(agent, "GDAL/"),
 		IsS3Client: slices.ContainsFunc(s3Headers, func(name string) bool { return r.GetHeader(name) != "" }) ||
 			slices.ContainsFunc(s3Products, func(product string) bool { return strings.Contains(agent, product) }),
 	}
@@ -75,10 +78,20 @@ func (r *Request) AddConfirmation(isConfirmed bool) {
 	}
 }
 
+// RunInView calls serve with the view of epoch. It marks the response, and converts a miss, unless that view is confirmed.
+func (r *Request) RunInView(catalog lookup.Catalog, epoch uint64, serve func(lookup.View) error) error {
+	view, err := lookup.OpenView(r.Context, catalog, epoch)
+	if err != nil {
+		return err
+	}
+	r.AddConfirmation(view.IsConfirmed)
+	return view.ConvertMiss(serve(view))
+}
+
 // FormatEpochQuery returns the request's own ?epoch=N, or nothing.
 func (r *Request) FormatEpochQuery() string {
-	if epoch, err := ParseEpochQuery(r.RawQuery); err == nil && epoch != lookup.LatestEpoch {
-		return "?epoch=" + strconv.FormatUint(epoch, 10)
+	if r.Selected.Epoch != lookup.LatestEpoch {
+		return "?epoch=" + strconv.FormatUint(r.Selected.Epoch, 10)
 	}
 	return ""
 }
@@ -98,25 +111,6 @@ func CleanPath(path string) (string, error) {
 		return path, nil
 	}
 	return strings.Join(slices.DeleteFunc(strings.Split(path, "/"), isRedundant), "/"), nil
-}
-
-// ParseEpochQuery returns the N of ?epoch=N, or LatestEpoch.
-func ParseEpochQuery(rawQuery string) (uint64, error) {
-	for parameter := range strings.SplitSeq(rawQuery, "&") {
-		if text, ok := strings.CutPrefix(parameter, "epoch="); ok {
-			return ParseEpoch(text)
-		}
-	}
-	return lookup.LatestEpoch, nil
-}
-
-// ParseEpoch returns a StatusError for a malformed epoch.
-func ParseEpoch(text string) (uint64, error) {
-	epoch, err := strconv.ParseUint(text, 10, 63)
-	if err != nil {
-		return 0, httpserver.NewStatusError(http.StatusBadRequest, "epoch=%q must be a decimal number below 2^63", text)
-	}
-	return epoch, nil
 }
 
 // EscapeXML replaces a character that XML lacks by U+FFFD.

@@ -54,6 +54,9 @@ func checkResume(r *Request, catalog lookup.Catalog, file lookup.File, date vers
 // The Location is relative, so it keeps the scheme, host and prefix that the client used in front of a proxy.
 func redirectToEpoch(r *Request, file lookup.File) {
 	root := strings.Repeat("../", strings.Count(r.Path, "/")-1)
+	if r.isUnconfirmed { // The server may have a certificate again when wget returns.
+		root += VersionRoute[1:] + formatVersionTag(file) + unconfirmedSuffix + "/"
+	}
 	writeRedirect(r, fmt.Sprintf("%sepochs/%d/files/%s", root, file.AddedEpoch, httpwire.EscapePath(file.Path)))
 }
 

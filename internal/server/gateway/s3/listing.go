@@ -129,16 +129,16 @@ func (h *Handler) serveS3Listing(r *plain.Request, parameters url.Values, epoch 
 		return httpserver.NewStatusError(http.StatusBadRequest, "%v", err)
 	}
 	var body limits.Body
-	if query.maxKeyCount > 0 {
-		err = h.Listings.RunInEpoch(r, query.epoch, func(epoch uint64, _ bool) error {
-			query.epoch = epoch
-			return h.Listings.Queue.Run(r.Context, func() (err error) {
-				body, err = h.buildS3Page(r, parameters, query)
-				return err
-			})
+	err = r.RunInView(h.Files.Catalog, query.epoch, func(view lookup.View) error {
+		if query.epoch = view.Epoch; query.maxKeyCount == 0 {
+			return nil
+		}
+		return h.Listings.Queue.Run(r.Context, func() (err error) {
+			body, err = h.buildS3Page(r, parameters, view, query)
+			return err
 		})
-	}
-	if query.maxKeyCount == 0 || errors.Is(err, errNoKeys) {
+	})
+	if err == nil && query.maxKeyCount == 0 || errors.Is(err, errNoKeys) {
 		page := newS3Page(parameters, query)
 		page.setPositions(parameters)
 		body, err = retainXML(r, page)
@@ -158,10 +158,10 @@ func newS3Page(parameters url.Values, query keyQuery) *listBucketResult {
 }
 
 // buildS3Page returns an encoded page, which has fewer keys if there is no room for more, or errNoKeys.
-func (h *Handler) buildS3Page(r *plain.Request, parameters url.Values, query keyQuery) (limits.Body, error) {
+func (h *Handler) buildS3Page(r *plain.Request, parameters url.Values, view lookup.View, query keyQuery) (limits.Body, error) {
 	for {
 		page := newS3Page(parameters, query)
-		if err := h.listKeys(r.Context, query, page); err != nil {
+		if err := h.listKeys(r.Context, view, query, page); err != nil {
 			return limits.Body{}, err
 		}
 		page.setPositions(parameters)
@@ -195,16 +195,18 @@ func (p *listBucketResult) encodeKey(key string) string {
 	return httpwire.EscapePath(key)
 }
 
-// listKeys fills page as of page.epoch, or returns errNoKeys and leaves it unchanged.
-func (h *Handler) listKeys(ctx context.Context, query keyQuery, page *listBucketResult) error {
+// listKeys fills page from view, or returns errNoKeys and leaves it unchanged.
+func (h *Handler) listKeys(ctx context.Context, view lookup.View, query keyQuery, page *listBucketResult) error {
 	base := query.prefix[:strings.LastIndexByte(query.prefix, '/')+1]
 	directory := strings.TrimSuffix(base, "/")
 	afterName, isInRange := strings.CutPrefix(max(query.afterKey, base+findNameBefore(query.prefix[len(base):])), base)
 	if !isInRange || (base != "" && manifest.ValidatePath(directory) != nil) {
 		return errNoKeys
 	}
-	selection := lookup.ListQuery{Directory: directory, Epoch: page.epoch, AfterName: afterName, IsRecursive: query.isRecursive, BatchSize: query.maxKeyCount + 2}
+	selection, hasEntries := view.NewListQuery(directory), false
+	selection.AfterName, selection.IsRecursive, selection.BatchSize = afterName, query.isRecursive, query.maxKeyCount+2
 	err := h.Files.Catalog.List(ctx, selection, func(entry lookup.ListEntry) error {
+		hasEntries = true
 		key := base + entry.Name
 		if entry.IsDirectory {
 			key += "/"
@@ -220,6 +222,10 @@ func (h *Handler) listKeys(ctx context.Context, query keyQuery, page *listBucket
 		}
 		return h.addKey(ctx, page, key, entry)
 	})
+	if err == nil && !hasEntries && afterName != "" && directory != "" { // Only a listing from the start shows that the directory is retired.
+		selection.AfterName, selection.BatchSize = "", 1
+		err = h.Files.Catalog.List(ctx, selection, func(lookup.ListEntry) error { return errPageComplete })
+	}
 	switch {
 	case err != nil && !errors.Is(err, errPageComplete):
 		return err

@@ -95,7 +95,7 @@ func (h *Handler) ServeObject(r *plain.Request, key string, epoch uint64) error 
 	if path, err := plain.CleanPath(key); err != nil || path != key {
 		return fmt.Errorf("key=%q: %w", key, lookup.ErrNotFound)
 	}
-	return h.Files.ServeReference(r, lookup.Reference{Path: key, Epoch: epoch})
+	return h.Files.ServePath(r, key, epoch)
 }
 
 // ServeBucket serves HeadBucket, GetBucketLocation and both versions of ListObjects.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/httpserver"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const (
@@ -93,8 +94,10 @@ func (r *relay) forward(writer http.ResponseWriter, request *http.Request, body 
 	if strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
 		contentType = "application/json"
 	}
-	if allowed := response.Header.Get("Allow"); allowed != "" {
-		writer.Header().Set("Allow", allowed)
+	for _, name := range []string{"Allow", download.EpochHeader} {
+		if value := response.Header.Get(name); value != "" {
+			writer.Header().Set(name, value)
+		}
 	}
 	writer.Header().Set(Header, serverURL)
 	writeRelayResponse(writer, response.StatusCode, contentType, answer)

@@ -92,11 +92,28 @@ func TestShortRangesFetchAPieceOnlyOnceItIsPopular(t *testing.T) {
 	}
 }
 
+// newerPathCatalog reads paths from a later epoch than hashes, as a mirror does while its ledger is behind.
+type newerPathCatalog struct {
+	*gatewaytest.Catalog
+	newest *gatewaytest.Catalog
+}
+
+func (c newerPathCatalog) ResolveLocally(reference lookup.Reference) (lookup.File, uint64, error) {
+	if reference.Kind == lookup.ByPath {
+		return c.newest.ResolveLocally(reference)
+	}
+	return c.Catalog.ResolveLocally(reference)
+}
+
 func TestEarlierRetirementWithdrawsNoRepublishedFile(t *testing.T) {
 	behind := gatewaytest.NewCatalog()
 	object := behind.Commit("table.csv", []byte("table"))
 	behind.Commit("table.csv", nil)
-	server := gatewaytest.StartServer(t, behind)
+	newest := gatewaytest.NewCatalog()
+	for _, data := range [][]byte{[]byte("table"), nil, []byte("table")} {
+		newest.Commit("table.csv", data)
+	}
+	server := gatewaytest.StartServer(t, newerPathCatalog{behind, newest})
 	for addedEpoch, expected := range map[uint64]error{0: lookup.ErrRetired, 1: lookup.ErrRetired, 2: lookup.ErrRetired, 3: nil} {
 		if err := server.Gateway.Reader.CheckWithdrawn(lookup.File{Path: "table.csv", Object: object, AddedEpoch: addedEpoch}); !errors.Is(err, expected) {
 			t.Errorf("addedEpoch=%d: checkWithdrawn = %v, expected %v", addedEpoch, err, expected)

@@ -2,7 +2,6 @@ package verified
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -63,7 +62,7 @@ func (r *Reader) StartMaintenance() (stop func()) {
 	}
 }
 
-// MaintainCache yields space to assigned copies, and deletes the pieces of retired and blocked files.
+// MaintainCache yields space to assigned copies, and deletes the pieces of every file that is blocked or not known to be readable.
 func (r *Reader) MaintainCache(ctx context.Context) {
 	r.cache.Trim()
 	r.cache.RemoveObjects(func(id content.ID) bool {
@@ -71,12 +70,15 @@ func (r *Reader) MaintainCache(ctx context.Context) {
 	})
 }
 
-// CheckWithdrawn returns an error if file, which was live, has been blocked or its bytes retired.
+// CheckWithdrawn returns nil only if file is not blocked, and its bytes are readable in the newest epoch that this server can read.
 func (r *Reader) CheckWithdrawn(file lookup.File) error {
 	if r.replica != nil {
 		current, epoch, err := r.replica.ResolveLocally(lookup.Reference{Kind: lookup.ByBLAKE3, Hash: file.Object.ID})
-		// A ledger that lacks file.AddedEpoch can have only the retirement of an earlier version.
-		if errors.Is(err, lookup.ErrRetired) && epoch >= file.AddedEpoch {
+		// Only its path proves the state of a version in an epoch that the ledger lacks.
+		if err != nil && file.Path != "" && (epoch < file.AddedEpoch || !lookup.IsMiss(err)) {
+			current, _, err = r.replica.ResolveLocally(lookup.Reference{Path: file.Path, Epoch: file.AddedEpoch})
+		}
+		if err != nil {
 			return err
 		}
 		if file.Path == "" {

@@ -47,7 +47,7 @@ type archive struct {
 	reader      Reader
 	recordUsage usage.RecordFunc
 	directory   string
-	epoch       uint64
+	view        lookup.View
 	// checksumList and the counts are set by measure.
 	checksumList         member
 	fileCount, byteCount int64
@@ -64,9 +64,11 @@ func (a *archive) getRootName() string {
 
 func (a *archive) listMembers(ctx context.Context, visit func(member, lookup.File) error) error {
 	prefix := a.getRootName() + "/"
-	return a.catalog.List(ctx, lookup.ListQuery{Directory: a.directory, Epoch: a.epoch, IsRecursive: true, BatchSize: listBatchSize}, func(entry lookup.ListEntry) error {
+	query := a.view.NewListQuery(a.directory)
+	query.IsRecursive, query.BatchSize = true, listBatchSize
+	return a.catalog.List(ctx, query, func(entry lookup.ListEntry) error {
 		if entry.File.IsRetired {
-			return fmt.Errorf("path=%q has been %w, so epoch=%d has no complete ZIP; use a later epoch, or \"mirrormesh get --skip-retired\"", entry.File.Path, lookup.ErrRetired, a.epoch)
+			return fmt.Errorf("path=%q has been %w, so epoch=%d has no complete ZIP; use a later epoch, or \"mirrormesh get --skip-retired\"", entry.File.Path, lookup.ErrRetired, a.view.Epoch)
 		}
 		return visit(member{prefix + entry.Name, entry.File.Object.Size, entry.File.ModifiedUnix}, entry.File)
 	})
@@ -98,7 +100,7 @@ func (a *archive) measure(ctx context.Context) error {
 		return a.reader.CheckBlocked(file)
 	})
 	if a.fileCount = measured.memberCount; err == nil && a.fileCount == 0 {
-		return fmt.Errorf("directory=%q: %w in epoch=%d", a.directory, lookup.ErrNotFound, a.epoch)
+		return fmt.Errorf("directory=%q: %w in epoch=%d", a.directory, lookup.ErrNotFound, a.view.Epoch)
 	}
 	measured.addMember(a.checksumList, 0)
 	a.byteCount = measured.memberBytes + measured.centralBytes + int64(len(measured.encodeEnd()))
@@ -113,7 +115,7 @@ func (a *archive) estimateMemory() int64 {
 // write writes the measured archive, or a prefix of it that has no end record.
 func (a *archive) write(ctx context.Context, memory *semaphore.Weighted, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
-	queue := memberQueue{output: output, memory: memory, windowBytes: initialWindowBytes, crcs: make([]uint32, 0, a.fileCount+1)}
+	queue := memberQueue{output: output, blocks: blockWriter{output: output}, memory: memory, windowBytes: initialWindowBytes, crcs: make([]uint32, 0, a.fileCount+1)}
 	defer queue.discard()
 	defer cancel()
 	err := a.listMembers(ctx, func(m member, file lookup.File) error {
@@ -169,6 +171,7 @@ type queuedMember struct {
 // first member has been written, so that the output never stops directly after a member.
 type memberQueue struct {
 	output  io.Writer
+	blocks  blockWriter
 	memory  *semaphore.Weighted
 	members []*queuedMember
 	// queuedBytes is the data that is read ahead. It exceeds windowBytes by less than one member.
@@ -198,8 +201,11 @@ func (q *memberQueue) add(m *queuedMember) (err error) {
 
 func (q *memberQueue) writeFirst() error {
 	first, crc := q.members[0], crc32.NewIEEE()
-	output := io.MultiWriter(crc, first.recordUsage.WrapWriter(q.output, first.path, 0))
+	output := io.MultiWriter(crc, first.recordUsage.WrapWriter(&q.blocks, first.path, 0))
 	err := first.checkWithdrawn()
+	if err == nil {
+		err = q.blocks.startMember(first.size)
+	}
 	switch {
 	case err != nil:
 	case first.done == nil:

@@ -17,6 +17,9 @@ const (
 	// memberFlags says that the CRC follows the data, and that the name is UTF-8.
 	memberFlags                    = 1<<3 | 1<<11
 	zip64FieldID, timestampFieldID = 0x0001, 0x5455
+	// deflateMethod is used with stored blocks, since a reader of a pipe may accept a descriptor only after deflated data.
+	deflateMethod                   = 8
+	maxBlockBytes, blockHeaderBytes = math.MaxUint16, 5
 	// overflow32 in a 32-bit field refers to a ZIP64 field.
 	overflow32 = math.MaxUint32
 )
@@ -29,6 +32,11 @@ const truncationField = "MM\x16\x00" + endSignature + "\x00\x00\x00\x00\x01\x00\
 type member struct {
 	name               string
 	size, modifiedUnix int64
+}
+
+// computeEncodedSize returns the length of the member's data with its block headers.
+func (m member) computeEncodedSize() int64 {
+	return m.size + blockHeaderBytes*max(1, (m.size+maxBlockBytes-1)/maxBlockBytes)
 }
 
 // appendFields appends unsigned integers of fixed sizes, and strings.
@@ -47,32 +55,32 @@ func clampTo32(value int64) uint32 { return uint32(min(value, overflow32)) }
 
 // appendHeaderFields appends what the two headers share, and returns their extra fields. zip64Values is empty unless a field overflows.
 func (m member) appendHeaderFields(data []byte, crc uint32, otherExtra string, zip64Values ...int64) (_, extra []byte) {
-	version, size := uint16(baseVersion), uint32(m.size)
+	version, size, encodedSize := uint16(baseVersion), uint32(m.size), uint32(m.computeEncodedSize())
 	extra = appendFields(nil, uint16(timestampFieldID), uint16(5), uint8(1), clampTo32(max(0, m.modifiedUnix)), otherExtra)
 	if len(zip64Values) > 0 {
-		version, size, extra = zip64Version, overflow32, appendFields(extra, uint16(zip64FieldID), uint16(8*len(zip64Values)), zip64Values)
+		version, size, encodedSize, extra = zip64Version, overflow32, overflow32, appendFields(extra, uint16(zip64FieldID), uint16(8*len(zip64Values)), zip64Values)
 	}
 	const firstDOSUnix, lastDOSUnix = 315532800, 4354819199 // 1980 and 2107.
 	modified := time.Unix(min(max(m.modifiedUnix, firstDOSUnix), lastDOSUnix), 0).UTC()
 	dosTime, dosDate := modified.Hour()<<11|modified.Minute()<<5|modified.Second()/2, (modified.Year()-1980)<<9|int(modified.Month())<<5|modified.Day()
-	return appendFields(data, version, uint16(memberFlags), uint16(0), uint16(dosTime), uint16(dosDate), crc, size, size, uint16(len(m.name)), uint16(len(extra))), extra
+	return appendFields(data, version, uint16(memberFlags), uint16(deflateMethod), uint16(dosTime), uint16(dosDate), crc, encodedSize, size, uint16(len(m.name)), uint16(len(extra))), extra
 }
 
 // encodeLocalHeader states the size although a descriptor follows, so that a reader of a pipe need not search for that.
 func (m member) encodeLocalHeader() []byte {
 	var zip64Values []int64
-	if m.size >= overflow32 {
-		zip64Values = []int64{m.size, m.size}
+	if m.computeEncodedSize() >= overflow32 {
+		zip64Values = []int64{m.size, m.computeEncodedSize()}
 	}
 	data, extra := m.appendHeaderFields([]byte(localSignature), 0, truncationField, zip64Values...)
 	return appendFields(data, m.name, extra)
 }
 
 func (m member) encodeDescriptor(crc uint32) []byte {
-	if m.size >= overflow32 {
-		return appendFields(nil, descriptorSignature, crc, m.size, m.size)
+	if m.computeEncodedSize() >= overflow32 {
+		return appendFields(nil, descriptorSignature, crc, m.computeEncodedSize(), m.size)
 	}
-	return appendFields(nil, descriptorSignature, crc, uint32(m.size), uint32(m.size))
+	return appendFields(nil, descriptorSignature, crc, uint32(m.computeEncodedSize()), uint32(m.size))
 }
 
 // layout assigns offsets to the members of an archive, in their order.
@@ -82,13 +90,13 @@ type layout struct{ memberCount, memberBytes, centralBytes int64 }
 func (l *layout) addMember(m member, crc uint32) []byte {
 	offset := uint32(l.memberBytes)
 	var zip64Values []int64
-	if max(m.size, l.memberBytes) >= overflow32 {
-		offset, zip64Values = overflow32, []int64{m.size, m.size, l.memberBytes}
+	if max(m.computeEncodedSize(), l.memberBytes) >= overflow32 {
+		offset, zip64Values = overflow32, []int64{m.size, m.computeEncodedSize(), l.memberBytes}
 	}
 	data, extra := m.appendHeaderFields(appendFields(nil, centralSignature, uint16(unixCreator|zip64Version)), crc, "", zip64Values...)
 	data = appendFields(data, uint16(0), uint16(0), uint16(0), uint32(regularFileMode<<16), offset, m.name, extra)
 	l.memberCount++
-	l.memberBytes += int64(len(m.encodeLocalHeader())+len(m.encodeDescriptor(crc))) + m.size
+	l.memberBytes += int64(len(m.encodeLocalHeader())+len(m.encodeDescriptor(crc))) + m.computeEncodedSize()
 	l.centralBytes += int64(len(data))
 	return data
 }

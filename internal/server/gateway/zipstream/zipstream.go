@@ -62,9 +62,9 @@ func New(catalog lookup.Catalog, reader Reader, selector plain.MirrorSelector, r
 	return &Handler{catalog, reader, selector, recordUsage, semaphore.NewWeighted(readAheadBytes), workqueue.New(config)}
 }
 
-// Serve sends directory, a clean path, as of epoch, which is certified.
-func (h *Handler) Serve(r *plain.Request, directory string, epoch uint64) error {
-	zipped := &archive{catalog: listing.QueuedCatalog{Catalog: h.catalog, Queue: h.measurements}, reader: h.reader, recordUsage: h.recordUsage, directory: directory, epoch: epoch}
+// Serve sends directory, a clean path, as of view.
+func (h *Handler) Serve(r *plain.Request, directory string, view lookup.View) error {
+	zipped := &archive{catalog: listing.QueuedCatalog{Catalog: h.catalog, Queue: h.measurements}, reader: h.reader, recordUsage: h.recordUsage, directory: directory, view: view}
 	err := zipped.measure(r.Context)
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func (h *Handler) Serve(r *plain.Request, directory string, epoch uint64) error 
 	body := &httpserver.DeferredBody{Request: r.Request, WriteHeader: func() {
 		hasBegun = true
 		r.AddContentType("application/zip")
-		r.AddHeader("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fmt.Sprintf("%s-epoch-%d.zip", zipped.getRootName(), epoch)}))
+		r.AddHeader("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fmt.Sprintf("%s-epoch-%d.zip", zipped.getRootName(), view.Epoch)}))
 		r.AddHeader("Accept-Ranges", "none")
 		r.AddHeader("Cache-Control", "no-store, no-transform")
 		r.WriteHeader(http.StatusOK, zipped.byteCount)
@@ -104,7 +104,7 @@ func (h *Handler) Serve(r *plain.Request, directory string, epoch uint64) error 
 // redirectToMirror selects by the directory's name, so that few mirrors of a region cache its files.
 func (h *Handler) redirectToMirror(r *plain.Request, zipped *archive) error {
 	object := content.Object{ID: content.DescribeBytes([]byte(zipped.directory)).ID, Size: zipped.byteCount}
-	baseURL, err := h.selector.SelectMirror(object, zipped.epoch, r.FindClientAddress().Addr().Unmap(), r.IsHTTPS())
+	baseURL, err := h.selector.SelectMirror(object, zipped.view.Epoch, r.FindClientAddress().Addr().Unmap(), r.IsHTTPS())
 	if err != nil {
 		return err
 	}
