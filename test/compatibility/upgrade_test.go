@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/history"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
@@ -190,11 +191,12 @@ func TestUpgradeKeepsEveryFileAndPromise(t *testing.T) {
 	require.NoError(t, testnet.WaitForState(m.newContext(), m.State().Select(testnet.Server.IsResponsive), mirrors[1:2], testnet.StateExcluded))
 	require.NoError(t, m.Kill(mirrors[1].Name))
 	checkStoredData("new programs")
-	_, err = m.Publish(m.newContext(), sourcePath, "refused")
-	requireUpgradeRefusal(t, err)
-
-	m.runProduct("admin", "upgrade", "--key", m.State().AdminKey, "--yes")
-	checkStoredData("new format")
+	if *releaseFormat < membership.LatestFormat {
+		_, err = m.Publish(m.newContext(), sourcePath, "refused")
+		requireUpgradeRefusal(t, err)
+		m.runProduct("admin", "upgrade", "--key", m.State().AdminKey, "--yes")
+		checkStoredData("new format")
+	}
 	m.recordWorkload("new workload", m.currentDirectory, *seed+1)
 }
 
