@@ -17,7 +17,8 @@ None of the rejected options was built. The sweep visits only requests that were
 It closes the socket and does not just cancel, so a handler that returns silently cannot complete an empty 200.
 
 FIN does not tell a client that has left from one that has only shut down its sending side. After the first byte of a response the next write does, so only a reset counts then.
-Before it, the client has 1 to 2 s. Sending the first byte of the status line as a probe would be exact, but needs a lock between the sweep and every write, also below TLS.
+Before it, the sweep sends that first byte as a probe: `H`, or the type of a TLS record. That costs each response one uncontended lock.
+The first design closed such a connection after 1 to 2 s instead, which [cut half-closed readers](bugs/half-closed-reader-is-cut.md).
 
 ## How work waits
 

@@ -64,6 +64,14 @@ func ReadSegmentSize(connection net.Conn) int {
 	return int(min(info.Advmss, 2*info.Snd_mss))
 }
 
+// TrySendByte sends value without blocking, and reports whether the kernel has accepted it.
+func (s *Socket) TrySendByte(value byte) bool {
+	err := s.runControl(func(descriptor int) error {
+		return unix.Send(descriptor, []byte{value}, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	})
+	return err == nil
+}
+
 // ReadPeerState returns PeerReset once the socket is closed.
 func (s *Socket) ReadPeerState() PeerState {
 	switch info, err := s.readInfo(); {

@@ -23,6 +23,9 @@ func (*Socket) SetCongestionControl(string) error { return errors.ErrUnsupported
 // ReadProgress is unreachable too.
 func (*Socket) ReadProgress() (Progress, error) { return Progress{}, errors.ErrUnsupported }
 
+// TrySendByte is unreachable too.
+func (*Socket) TrySendByte(byte) bool { return false }
+
 // ReadPeerState is unreachable too.
 func (*Socket) ReadPeerState() PeerState { return PeerOpen }
 

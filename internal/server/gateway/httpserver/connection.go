@@ -19,6 +19,8 @@ const (
 	// A deadline is renewed only when this fraction of its timeout has passed,
 	// because a change to a timer can wake another thread.
 	deadlineSlackDivisor = 4
+	// tlsApplicationDataType is the first byte of each TLS record that has part of a response.
+	tlsApplicationDataType = 23
 )
 
 // connection serves the simple requests of one client: those that httpwire accepts,
@@ -35,6 +37,9 @@ type connection struct {
 }
 
 func (l *listenerServer) serveConnection(socket *limits.Socket) {
+	if socket.ResponseFirstByte = 'H'; l.config.TLS != nil {
+		socket.ResponseFirstByte = tlsApplicationDataType
+	}
 	c := &connection{server: l, socket: socket, responseWriter: newResponseWriter(socket, l.config.TLS, l.config.Memory), unread: make([]byte, 0, readBufferSize)}
 	stopInterrupting := context.AfterFunc(l.draining, func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) })
 	stopClosing := context.AfterFunc(l.running, func() { _ = socket.Close() })

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,11 @@ type Socket struct {
 	isInReserve, hasToken atomic.Bool
 	// hasResponded is set by the first write of the current request.
 	hasResponded atomic.Bool
+	// ResponseFirstByte begins every response on the wire. It is set before the first request.
+	ResponseFirstByte byte
+	// probeMutex guards hasProbed and the setting of hasResponded. hasProbed means that ResponseFirstByte has been sent ahead.
+	probeMutex sync.Mutex
+	hasProbed  bool
 	// hasStream is set while the current request has a charge of ChargeStream.
 	hasStream atomic.Bool
 	// sweptRequestCount is requestCount at the last sweep. Table.mutex guards it.
@@ -186,8 +192,11 @@ func (s *Socket) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (s *Socket) Write(data []byte) (writtenBytes int, _ error) {
-	s.hasResponded.Store(true)
+func (s *Socket) Write(data []byte) (int, error) {
+	writtenBytes, err := s.skipProbe(data)
+	if err != nil {
+		return 0, err
+	}
 	for {
 		part, chargedBytes := data[writtenBytes:], s.responseBytes.Load()
 		if chargedBytes > 0 {
@@ -216,9 +225,12 @@ func (s *Socket) CanSendFile() bool { return s.tcp != nil }
 
 // SendFile sends prefix and then a part of file, without a copy.
 func (s *Socket) SendFile(prefix []byte, file *os.File, offset, length int64) error {
-	s.hasResponded.Store(true)
+	sentBytes, err := s.skipProbe(prefix)
+	if err != nil {
+		return err
+	}
 	s.paced.PrepareWrite()
-	return s.recordTransfer(s.tcp.SendFile(prefix, file, offset, length))
+	return s.recordTransfer(s.tcp.SendFile(prefix[sentBytes:], file, offset, length))
 }
 
 // CloseWrite shuts down the sending side.
