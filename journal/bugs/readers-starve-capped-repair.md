@@ -8,4 +8,4 @@
 
 **Test.** `TestAbandonedReadsUnderAReceiveCapDelayNeitherRepairsNorLaterReaders` fails without the fix (the repair waits 31.8 s). The script passes: the read gets 503, and the first file is repaired after 8 s.
 
-**Cost.** Under a cap below about 1.5 MB/s, the read-ahead of one download can refuse other readers of files that the server lacks.
+**Cost.** The read-ahead of one download refused other readers of files that the server lacks. The bound for a refusal has [since become 20 s](receive-cap-refuses-second-reader.md).

@@ -41,8 +41,8 @@ type Config struct {
 	GetSpareBytes func() int64
 	// HasSpareInodes, if set, reports whether the volume has an inode for another piece. It may do I/O.
 	HasSpareInodes func() bool
-	// MayFetch, if set, reports whether another fetch may start. It must not block.
-	MayFetch func() bool
+	// MayFetch, if set, reports whether another fetch may start beside those in progress, which have fetchingBytes. It must not block.
+	MayFetch func(fetchingBytes int64) bool
 	// HasProofs means that each fetch writes the piece's proof before its bytes.
 	HasProofs bool
 }
@@ -68,6 +68,8 @@ type Cache struct {
 	usedBytes, pinnedBytes int64
 	fileCount              uint64
 	isClosed               bool
+	// fetchingBytes is the length of the pieces whose fetch has not ended.
+	fetchingBytes int64
 }
 
 type pieceKey struct {
@@ -155,7 +157,7 @@ func (c *Cache) createReader(object content.Object, offset int64, fetch FetchFun
 		return c.newReaderLocked(found), nil
 	}
 	created := c.newEntryLocked(key, object.Size)
-	if float64(c.pinnedBytes+created.costBytes) > maxPinnedShare*float64(limitBytes) || (c.config.MayFetch != nil && !c.config.MayFetch()) {
+	if float64(c.pinnedBytes+created.costBytes) > maxPinnedShare*float64(limitBytes) || (c.config.MayFetch != nil && !c.config.MayFetch(c.fetchingBytes)) {
 		return nil, ErrFull
 	}
 	evicted := c.evictLocked(limitBytes - created.costBytes)

@@ -15,6 +15,7 @@ func (c *Cache) startFetchLocked(target *entry, fetch FetchFunc, evicted []*entr
 	ctx, cancel := context.WithCancel(context.Background())
 	target.cancelFetch = cancel
 	c.pinLocked(target)
+	c.fetchingBytes += target.piece.Length
 	c.fetches.Go(func() {
 		defer cancel()
 		deleteFiles(evicted)
@@ -42,6 +43,7 @@ func (c *Cache) writePiece(ctx context.Context, target *entry, fetch FetchFunc) 
 
 func (c *Cache) finishFetch(target *entry, err error) {
 	c.mutex.Lock()
+	c.fetchingBytes -= target.piece.Length
 	if target.isRemoved {
 		err = fmt.Errorf("%w: it was removed during its fetch", ErrUnavailable)
 	}

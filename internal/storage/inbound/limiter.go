@@ -60,7 +60,15 @@ func (l *Limiter) PredictWait() time.Duration {
 	if l == nil {
 		return 0
 	}
-	return time.Duration(float64(l.queuedBytes.Load()) / float64(l.bucket.Limit()) * float64(time.Second))
+	return l.ComputeDuration(l.queuedBytes.Load())
+}
+
+// ComputeDuration returns the time that byteCount takes at the cap.
+func (l *Limiter) ComputeDuration(byteCount int64) time.Duration {
+	if l == nil {
+		return 0
+	}
+	return time.Duration(float64(byteCount) / float64(l.bucket.Limit()) * float64(time.Second))
 }
 
 // Wait returns when the caller may request byteCount bytes.

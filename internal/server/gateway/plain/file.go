@@ -71,7 +71,7 @@ func (h *Files) serveFile(r *Request, file lookup.File, kind lookup.ReferenceKin
 		selected, status = ranges[0], http.StatusPartialContent
 	}
 	if err := h.Reader.AdmitRead(file.Object, selected.Offset); err != nil && !r.IsHead {
-		return err
+		return h.offerOtherHolder(r, file, err)
 	}
 	if err := r.Admit(bandwidth.Response{Class: pacing.Plain, SizeBytes: selected.Length, IsFile: true}); err != nil {
 		return h.offerOtherHolder(r, file, err)

@@ -83,6 +83,49 @@ func TestSlowPlainReadersWasteLittleFetching(t *testing.T) {
 	}
 }
 
+func TestDownloadsUnderAReceiveCapRefuseNoOtherReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, err := verified.New(verified.Config{
+			Catalog: struct{ lookup.Catalog }{gatewaytest.NewCatalog()}, Downloader: new(distantHolders), Inbound: inbound.NewLimiter(300_000),
+			Cache: cache.Config{Directory: t.TempDir(), CapacityBytes: 256 << 20},
+		})
+		require.NoError(t, err)
+		defer reader.Cache().Close()
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for index := range byte(8) {
+			file := lookup.File{Object: content.Object{ID: content.ID{index}, Size: 3 * cache.PieceSize}}
+			readers.Go(func() {
+				if err := errors.Join(reader.AdmitRead(file.Object, 0), reader.CopyRange(t.Context(), file, content.Span{Length: file.Object.Size}, io.Discard)); err != nil {
+					t.Errorf("the download with index=%d failed: %v", index, err)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestReadAheadOfOneDownloadQueuesSecondsOfAReceiveCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := inbound.NewLimiter(1_000_000)
+		reader, err := verified.New(verified.Config{
+			Catalog: struct{ lookup.Catalog }{gatewaytest.NewCatalog()}, Downloader: new(distantHolders), Inbound: limiter, Cache: cache.Config{Directory: t.TempDir(), CapacityBytes: 256 << 20},
+		})
+		require.NoError(t, err)
+		defer reader.Cache().Close()
+		large, deliveredBytes := lookup.File{Object: content.Object{Size: 24 * cache.PieceSize}}, int64(0)
+		var maxAheadBytes int64
+		require.NoError(t, reader.CopyRange(t.Context(), large, content.Span{Length: large.Object.Size}, callbackWriter(func(length int) {
+			time.Sleep(time.Microsecond)
+			deliveredBytes += int64(length)
+			maxAheadBytes = max(maxAheadBytes, reader.Cache().DiskBytes()-deliveredBytes)
+		})))
+		if expected := int64(6 * cache.PieceSize); maxAheadBytes > expected {
+			t.Errorf("maxAheadBytes=%d, expected at most %d", maxAheadBytes, expected)
+		}
+	})
+}
+
 func TestAbandonedReadsUnderAReceiveCapDelayNeitherRepairsNorLaterReaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pieceCount = 64

@@ -33,11 +33,15 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 
 var errInboundBusy = publicerror.Errorf("%w: this server lacks the file, and is at its cap for receiving", workqueue.ErrBusy)
 
-func (r *Reader) mayFetch() bool { return r.config.Inbound.PredictWait() <= pacing.MaxWait }
+// mayFetch also counts fetchingBytes, because a read-ahead starts all its fetches before the first has joined the lane.
+func (r *Reader) mayFetch(fetchingBytes int64) bool {
+	return max(r.config.Inbound.PredictWait(), r.config.Inbound.ComputeDuration(fetchingBytes)) <= pacing.MaxWait
+}
 
 // AdmitRead refuses a new read of object from offset if that would wait too long for the cap on receiving.
+// Its bound is far above that of mayFetch, which the read-ahead of one download reaches.
 func (r *Reader) AdmitRead(object content.Object, offset int64) error {
-	if r.mayFetch() || object.Size == 0 || r.cache.Contains(object, offset) || r.HasLocalCopy(object) {
+	if r.config.Inbound.PredictWait() <= workqueue.DefaultMaxWait || object.Size == 0 || r.cache.Contains(object, offset) || r.HasLocalCopy(object) {
 		return nil
 	}
 	return errInboundBusy
