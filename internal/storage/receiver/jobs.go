@@ -12,6 +12,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/relay"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/repair"
 )
@@ -127,6 +128,7 @@ func (t *jobTable) pollJob(ctx context.Context, id string) (protocol.UploadResul
 		return protocol.UploadResult{}, newUploadError(http.StatusConflict, "this server has no such job")
 	}
 	polled := jobs[index]
+	inbound.ReportAdmission(ctx) // Only the publisher knows id.
 	select {
 	case <-polled.done:
 	case <-time.After(jobPollTimeout):

@@ -57,3 +57,16 @@ func TestSlowJobEndsOnlyIfRepairCanDoBetter(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAPollOfAKnownJobIsAdmitted(t *testing.T) {
+	ended := &job{id: "known", done: make(chan struct{})}
+	close(ended.done)
+	table := &jobTable{ended: []*job{ended}}
+	for id, expected := range map[string]bool{"known": true, "unknown": false} {
+		isAdmitted := false
+		_, err := table.pollJob(inbound.WithAdmissionHook(t.Context(), func() { isAdmitted = true }), id)
+		if isAdmitted != expected || (err == nil) != expected {
+			t.Errorf("id=%q has isAdmitted=%t, %v; expected %t", id, isAdmitted, err, expected)
+		}
+	}
+}

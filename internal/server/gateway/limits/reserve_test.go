@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"net/netip"
 	"testing"
@@ -12,7 +13,9 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/bandwidth"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/limits"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/objects"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
@@ -52,6 +55,44 @@ func TestAuditsAndRepairsAreServedWhileDownloadsFillTheTable(t *testing.T) {
 		t.Errorf("%d connections are open, expected at most %d", actual, expected)
 	}
 }
+
+func TestIdleConnectionsDoNotDisplaceTransfersWithTokens(t *testing.T) {
+	const connectionLimit, reserveCount = 256, 8
+	table := limits.NewTable(nil)
+	table.SetConnectionLimits(connectionLimit, math.MaxInt)
+	acceptFrom := func(subnet, host int) *limits.Socket {
+		connection, _ := net.Pipe()
+		return table.Accept(addressedConnection{connection, net.IPv4(10, 0, byte(subnet), byte(host))}, bandwidth.New(bandwidth.Config{}))
+	}
+	for index := range connectionLimit {
+		acceptFrom(0, index).MarkBusy()
+	}
+	// One member fills the reserve, and keeps three quarters of it.
+	var transfers []*limits.Socket
+	for range reserveCount {
+		transfer := acceptFrom(1, 1)
+		transfer.MarkBusy()
+		require.NoError(t, transfer.AdmitRequest(true))
+		transfers = append(transfers, transfer)
+	}
+	for index := range 100 {
+		if acceptFrom(2, index) == nil {
+			t.Fatalf("the connection with index=%d is refused before its request", index)
+		}
+	}
+	for index, transfer := range transfers {
+		if isOpen := transfer.Context().Err() == nil; isOpen != (index < reserveCount*3/4) {
+			t.Errorf("the transfer with index=%d has isOpen=%v, expected only the oldest %d to be open", index, isOpen, reserveCount*3/4)
+		}
+	}
+}
+
+type addressedConnection struct {
+	net.Conn
+	address net.IP
+}
+
+func (c addressedConnection) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.address} }
 
 func TestOneReaderBehindAProxyCannotKeepOthersFromConnecting(t *testing.T) {
 	const connectionLimit = 16
