@@ -45,10 +45,12 @@ My first version also yielded before a source's header and for each object that 
 
 A `syncfs` reports a failed write only to descriptors that were open before it, and only once. So the writers share one descriptor, and a failure fails all that were open.
 
+With the final design on one ext4 disk, eight publishers saved 5,000 files each on 16 servers with 8 cores in 31 to 36 s. None of 1,809 answers was marked, small saves took up to 5 s, and the median server had 49 threads.
+
 ## What remains
 
 - Yielding orders the work of one process. With 12 servers on each core, 6% of the answers were still marked, since the kernel shares the core equally between one server's vote and another's upload.
-- A vote's own sync shares the device with up to 17 of the uploads. Eight publishers were not run on a real disk with the final design, and nothing was run on 600 servers.
+- A vote's own sync shares the device with up to 17 of the uploads. Nothing was run on a hard disk, or on 600 servers.
 - Uploads advance together, not oldest first. Under overload, all batches finish late.
 - In the last row, 8% of the copies were surplus. I did not trace whether backups or repairs made them.
 - Decoding and applying a large change does not yield, since epochs need it.
