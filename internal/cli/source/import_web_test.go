@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -160,4 +161,14 @@ func TestFileWithoutATimeHasThatOfTheImport(t *testing.T) {
 		t.Errorf("modifiedTime=%v, expected at least %v", actual, start)
 	}
 	require.NoError(t, tree.Close())
+}
+
+func TestKnownIssueErrorDocumentThatIsNotHTMLIsImported(t *testing.T) {
+	const document = `{"error": "sign in"}`
+	tree, err := openURLs(t, "URL/a.nc", Options{}, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		serveText(oldTime, document)(writer, request)
+	})
+	actual := runImport(t, tree, err)
+	knownissue.ExpectFailure(t, actual != "a.nc="+document, "result=%q", actual)
 }
