@@ -137,6 +137,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [stranded-file](stranded-file.md) | A saved file on servers that nobody asks | Current |
 | [reading-the-source-once](reading-the-source-once.md) | Reading a source once, and not at all if it is unchanged | Current |
 | [importing](importing.md) | Importing from S3 and from URLs | Current |
+| [imports-and-the-aws-sdk](imports-and-the-aws-sdk.md) | What an import trusts, and the move to the AWS SDK | Current |
 | [fences](fences.md) | Fences order abandoned changes | Current |
 | [revising-a-precondition](revising-a-precondition.md) | How a publish gets past unrelated writers | Current |
 | [work-budget](work-budget.md) | A work budget for preconditions | Current |
@@ -198,6 +199,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [sendfile-and-cache](sendfile-and-cache.md) | sendfile or a verified cache | Current, except for the copies in memory: see [piece-cache](piece-cache.md) |
 | [gateway-memory](gateway-memory.md) | Memory of a gateway with 5,000 slow readers | Current |
 | [request-budgets](request-budgets.md) | A request ends with its connection, and its work waits for a slot | Current |
+| [one-view-for-each-request](one-view-for-each-request.md) | One view of a version and its mark for each request | Current |
 | [http-dates](http-dates.md) | Dates for plain HTTP clients | Current, except in S3: see [stateless-http-rules](stateless-http-rules.md) |
 | [s3-and-browsers](s3-and-browsers.md) | S3, browsers and GDAL on the ordinary routes | Current, except for dates and the detection of S3 clients: see [stateless-http-rules](stateless-http-rules.md) |
 | [stateless-http-rules](stateless-http-rules.md) | Stateless rules for standard clients | Current |
