@@ -103,7 +103,7 @@ func TestHolderThatDrainsALargeBufferIsNotCancelled(t *testing.T) {
 }
 
 func TestSlowUplinkSendsNoByteTwice(t *testing.T) {
-	requireNoRepeatedBytes(t, 300, 10_000, 7) // The publisher sends every copy of these.
+	requireNoRepeatedBytes(t, 1000, 10_000, 7) // The publisher sends every copy of these.
 	requireNoRepeatedBytes(t, 160, minRequestBytes, 1)
 }
 
