@@ -6,6 +6,9 @@
 
 **Fix.** Every lookup without a certificate searches. The client's existing bound applies: no search within 10 s of a failed one or of a failed renewal. Reads that share the lookup wait for its search. `SearchesBeforeMark` has no effect, and stays so that programs compile.
 
+The search also left out servers that seemed down, as a slow one does once a hedge has overtaken it. A near cut-off server then hid the only current one, in 50 of 100 runs of
+`TestSiteCachePassesAnIsolatedServerForItsClients`. Such servers now fill the sample's free slots.
+
 **Test.** `TestNewReaderPrefersAConfirmedAnswerToAnIsolatedServer`, now with the default options. `TestReadsWithoutACertificateSendNoMoreThanInAHealthyMesh` allowed a new client no request beyond a healthy one's, which no search can meet.
 It now leaves out the 8 queries of one search, and keeps its other limits.
 

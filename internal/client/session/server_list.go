@@ -159,10 +159,11 @@ func (l *serverList) planLookup(plan AskPlan) download.Lookup {
 	return lookup
 }
 
-// drawSample returns up to count distinct servers of all that are not down. Seeds and others alternate, since a
-// holder map may be false.
+// drawSample returns up to count distinct servers of all. Seeds and others alternate, since a holder map may be false.
+// Those that seem down fill the rest: a distant server does once a near one, which may be cut off, has overtaken it.
 func (l *serverList) drawSample(all []download.Mirror, count int) (sample []download.Mirror) {
 	groups := [][]download.Mirror{slices.Clone(l.Seeds), slices.Clone(all[len(l.Seeds):])}
+	var down []download.Mirror
 	for turn := 0; len(sample) < count && len(groups[0])+len(groups[1]) > 0; turn++ {
 		group := groups[turn%2]
 		if len(group) == 0 {
@@ -171,11 +172,16 @@ func (l *serverList) drawSample(all []download.Mirror, count int) (sample []down
 		index := rand.IntN(len(group))
 		drawn := group[index]
 		group[index], groups[turn%2] = group[len(group)-1], group[:len(group)-1]
-		if !l.Downloader.IsDown(drawn.URL) && !slices.ContainsFunc(sample, func(other download.Mirror) bool { return other.URL == drawn.URL }) {
+		isDrawn := func(other download.Mirror) bool { return other.URL == drawn.URL }
+		switch {
+		case slices.ContainsFunc(sample, isDrawn) || slices.ContainsFunc(down, isDrawn):
+		case !l.Downloader.IsDown(drawn.URL):
 			sample = append(sample, drawn)
+		case len(down) < count:
+			down = append(down, drawn)
 		}
 	}
-	return sample
+	return append(sample, down[:min(len(down), count-len(sample))]...)
 }
 
 func (l *serverList) IsSeed(url string) bool {
