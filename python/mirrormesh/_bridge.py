@@ -15,6 +15,7 @@ import socket
 import subprocess
 import sys
 import threading
+import warnings
 import weakref
 from collections.abc import Mapping
 from contextlib import ExitStack, suppress
@@ -159,6 +160,7 @@ class Session:
         """The default archive_id is that of the archive file. Otherwise the first request reads the file."""
         self._flags = flags
         self._bridge: Bridge | None = None
+        self._has_warned = False
         self.archive_id: str = archive_id or self._get_bridge().endpoint["archive_id"]
 
     def send_request(self, **request: object) -> Response:
@@ -169,12 +171,23 @@ class Session:
         for _ in range(2):
             bridge = self._get_bridge()
             try:
-                return bridge.send_request({**request, "archive_id": self.archive_id})
+                response = bridge.send_request({**request, "archive_id": self.archive_id})
             except (OSError, UnavailableError) as error:
                 reraise_callers_timeout(error)
                 bridge.is_usable = False
                 failure = error
+            else:
+                if request["operation"] != "refresh":  # Its caller names the epoch.
+                    response.on_unconfirmed = self.warn_unconfirmed
+                return response
         raise UnavailableError(f"contact the mirrormesh process: {failure}") from failure
+
+    def warn_unconfirmed(self, subject: str = "the newest epoch") -> None:
+        """Warn once, or each time if the caller has made that warning an error."""
+        if not self._has_warned:
+            cause = "the server that answered is cut off from the voters, so a file may have been retired since"
+            warnings.warn(f"{subject} is unconfirmed: {cause}", stacklevel=5)
+            self._has_warned = True
 
     def _get_bridge(self) -> Bridge:
         bridge = self._bridge

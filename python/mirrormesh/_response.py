@@ -12,6 +12,7 @@ from mirrormesh.errors import ERROR_TYPES_BY_EXIT_CODE, ArchiveError, Unavailabl
 FRAME_HEADER = struct.Struct(">cQQ")
 SIZE_FRAME = b"S"
 DATA_FRAME = b"D"
+MARK_FRAME = b"U"
 ABSENCE_RECORD = b"A"
 PATH_RECORD = b"P"
 SAVED_RECORD = b"S"
@@ -47,6 +48,7 @@ class Response:
         self._connection = connection
         self._request_id = request_id
         self._release_connection = release_connection
+        self.on_unconfirmed: Callable[[], None] = lambda: None
         self._is_complete = False
         self._remaining_bytes = 0
         self._remaining_frame_bytes = 0
@@ -106,6 +108,8 @@ class Response:
                 self._remaining_bytes = length
             elif kind == DATA_FRAME:
                 self._remaining_frame_bytes = length
+            elif kind == MARK_FRAME:
+                self.on_unconfirmed()
             else:
                 status = json.loads(receive_bytes(self._connection, length))
                 self._is_complete = True

@@ -164,8 +164,7 @@ class MirrorMeshFileSystem(AbstractFileSystem):
             [newest] = response.read_records()
         self._is_unconfirmed = newest.get("unconfirmed", False)
         if self._is_unconfirmed:
-            message = f"epoch {newest['epoch']} is unconfirmed: the server that answered is cut off from the voters"
-            warnings.warn(message, stacklevel=4)
+            self._session.warn_unconfirmed(f"epoch {newest['epoch']}")
         elif newest["stale"]:
             message = f"the newest epoch found, {newest['epoch']}, is from {newest['time']}; run 'mirrormesh status'"
             warnings.warn(message, stacklevel=4)

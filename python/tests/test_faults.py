@@ -1,6 +1,8 @@
 """A failure is never reported as an absent file. Each class needs the fault that it names."""
 
+import time
 import unittest
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -25,6 +27,24 @@ class WrongBytesTest(unittest.TestCase):
     def test_read_fails_verification(self) -> None:
         with fsspec.open("mirrormesh://data/table.csv.gz") as file:
             self.assertRaises(VerificationError, file.read)
+
+
+class NoQuorumTest(unittest.TestCase):
+    """Half of the voters are down. table/a has the tag table/v1."""
+
+    def test_cited_version_warns_once(self) -> None:
+        deadline = time.monotonic() + 60
+        with warnings.catch_warnings(record=True) as caught:
+            warnings.simplefilter("always")
+            while not caught and time.monotonic() < deadline:  # The last certificate outlasts the quorum.
+                epoch = fsspec.filesystem("mirrormesh").epoch
+                time.sleep(0.1)
+        for options in ({}, {"epoch": epoch}, {"tag": "table/v1"}):
+            with self.subTest(options), warnings.catch_warnings(record=True) as caught:
+                warnings.simplefilter("always")
+                fs = fsspec.filesystem("mirrormesh", **options)
+                self.assertEqual([fs.cat_file("table/a"), fs.cat_file("table/a")], [b"first"] * 2)
+                self.assertEqual(sum("unconfirmed" in str(warning.message) for warning in caught), 1)
 
 
 class OutageTest(unittest.TestCase):

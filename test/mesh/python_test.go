@@ -69,6 +69,15 @@ func TestPythonReadsVerifiedBytesOrRaises(t *testing.T) {
 	runPython("-m", "unittest", "test_faults.OutageTest")
 }
 
+func TestPythonWarnsOfEveryVersionWithoutAQuorum(t *testing.T) {
+	basePython := testprogram.FindInEnvironment(t, "python")
+	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
+	mesh.run("publish", mesh.writeTree(map[string][]byte{"a": []byte("first")}), "--as", "table", "--tag", "v1", "--key", mesh.State().PublisherKey)
+	runPython := mesh.installWheel(basePython)
+	mesh.require(mesh.Kill(mesh.selectNames(2, 3)...))
+	runPython("-m", "unittest", "test_faults.NoQuorumTest")
+}
+
 func TestPythonAndHTTPReadARecoveredArchive(t *testing.T) {
 	basePython := testprogram.FindInEnvironment(t, "python")
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 1})

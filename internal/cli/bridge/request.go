@@ -88,6 +88,13 @@ func (s Server) runRequest(ctx context.Context, r request, output responseWriter
 	if err := s.requireEpoch(ctx, r.Epoch); err != nil {
 		return err
 	}
+	// A certificate that arrives during the operation would otherwise remove the mark from what it has already looked up.
+	if s.Archive.Epoch().IsUnconfirmed {
+		_, _ = s.Archive.SelectEpoch(ctx, r.Epoch) // It renews an expired mark. The operation reports any error.
+		if err := output.frames.writeMarkIfUnconfirmed(); err != nil {
+			return err
+		}
+	}
 	return r.convertMiss(s.runOperation(ctx, r, output, encoder))
 }
 

@@ -14,6 +14,8 @@ const (
 	sizeFrame   = 'S'
 	dataFrame   = 'D'
 	statusFrame = 'E'
+	// markFrame has no payload. It precedes the first frame that may depend on an unconfirmed epoch.
+	markFrame = 'U'
 )
 
 // status ends every response. The zero value means success.
@@ -26,16 +28,29 @@ type status struct {
 type frameWriter struct {
 	connection io.Writer
 	requestID  uint64
+	// isUnconfirmed is asked before each frame. It is nil once the response has its mark.
+	isUnconfirmed func() bool
 }
 
-func (w frameWriter) Write(data []byte) (int, error) {
+func (w *frameWriter) Write(data []byte) (int, error) {
 	if err := w.writeFrame(dataFrame, int64(len(data)), data); err != nil {
 		return 0, err
 	}
 	return len(data), nil
 }
 
-func (w frameWriter) writeFrame(kind byte, length int64, payload []byte) error {
+func (w *frameWriter) writeMarkIfUnconfirmed() error {
+	if w.isUnconfirmed == nil || !w.isUnconfirmed() {
+		return nil
+	}
+	w.isUnconfirmed = nil
+	return w.writeFrame(markFrame, 0, nil)
+}
+
+func (w *frameWriter) writeFrame(kind byte, length int64, payload []byte) error {
+	if err := w.writeMarkIfUnconfirmed(); err != nil {
+		return err
+	}
 	header := binary.BigEndian.AppendUint64([]byte{kind}, w.requestID)
 	frame := net.Buffers{binary.BigEndian.AppendUint64(header, uint64(length)), payload}
 	_, err := frame.WriteTo(w.connection)

@@ -95,6 +95,7 @@ func (s Server) serveConnection(ctx context.Context, connection net.Conn, local 
 		return
 	}
 	output := newResponseWriter(connection)
+	isUnconfirmed := func() bool { return s.Archive.Epoch().IsUnconfirmed }
 	lines := bufio.NewScanner(connection)
 	lines.Buffer(nil, maxRequestBytes)
 	for lines.Scan() {
@@ -103,7 +104,7 @@ func (s Server) serveConnection(ctx context.Context, connection net.Conn, local 
 			return
 		}
 		response.Wait()
-		output.frames.requestID = next.ID
+		output.frames.requestID, output.frames.isUnconfirmed = next.ID, isUnconfirmed
 		response.Go(func() {
 			var result status
 			if err := s.runRequest(ctx, next, output); err != nil {
