@@ -9,6 +9,6 @@
 Two cases stay open, since no server knows the lost versions. A version with exactly a lost one's date validates a copy of that. A range without a validator can continue a lost version's download,
 if the path now has one version. Refusing both for every path would end `curl -z` and `curl -C` in a recovered archive for good.
 
-**Test.** `TestDatesOfALostHistoryValidateNothing`.
+**Test.** `TestDatesOfALostHistoryValidateNothing`. `TestKnownIssueRequestsWithoutAnEntityTagContinueALostVersion` shows the open cases.
 
 **Cost.** In a recovered archive, `curl -z` without `-R` downloads the file each time. A request with `If-Modified-Since` confirms the epoch once more, from memory while a certificate lasts.
