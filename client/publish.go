@@ -93,7 +93,8 @@ func (p *Publisher) DiscardStage(ctx context.Context, stage Stage) error {
 }
 
 // CreateTag gives directory, as it is in epoch, the tag name, and returns the tag's epoch. Epoch 0 selects the newest.
-// If the tag exists, on directory or above it, and the directory had the same files then, it succeeds. Any other existing tag is an [ErrConflict].
+// If the tag exists, on directory or above it, and the directory had the same files then, it succeeds. Any other such tag is an [ErrConflict],
+// and so is one below directory whose files differ in epoch.
 func (p *Publisher) CreateTag(ctx context.Context, directory, name string, epoch uint64) (uint64, error) {
 	return (*publish.Publisher)(p).CreateTag(ctx, directory, name, epoch)
 }

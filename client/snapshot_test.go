@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
@@ -256,12 +258,12 @@ func TestReadFilesGivesEachFileItsBytesOrItsError(t *testing.T) {
 
 func TestSnapshotShowsTheNearestTag(t *testing.T) {
 	t.Parallel()
-	mesh, reader, publisher := startWritableMesh(t, certifyChange)
+	mesh, reader, _ := startWritableMesh(t, certifyChange)
 	for _, directory := range []string{"set/inner", "set"} {
-		mesh.Publish(map[string][]byte{"set/inner/file": []byte(directory), "set/other/file": []byte(directory)})
-		if _, err := publisher.CreateTag(t.Context(), directory, "v1", 0); err != nil {
-			t.Fatal(err)
-		}
+		epoch := mesh.Publish(map[string][]byte{"set/inner/file": []byte(directory), "set/other/file": []byte(directory)})
+		// CreateTag refuses the second one, which an earlier release could create.
+		tag := changeset.Tag{Directory: directory, Name: "v1", Epoch: epoch}
+		mesh.Source.Advance(changesettest.SignAt(mesh.Source.Archive, mesh.Source.Current().Members, epoch, changeset.Publication{Tag: &tag}))
 	}
 	mesh.Publish(map[string][]byte{"set/inner/file": {1}, "set/other/file": {1}})
 	for directory, expected := range map[string]string{"set/inner": "set/inner", "set/other": "set"} {

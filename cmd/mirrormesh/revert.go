@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/gctuning"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/cli/outcomes"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 func init() { registerCommand(newRevertCommand) }
@@ -106,16 +106,16 @@ func runRevert(command *cobra.Command, global *globalOptions, flags revertFlags,
 	if global.json {
 		log.Attach(&options)
 	}
-	result, err := publisher.PublishSorted(ctx, listStoredSources(root, files, isRetired), options)
+	result, err := publisher.PublishSorted(ctx, listStoredSources(ctx, archive, files, isRetired), options)
 	if err != nil {
 		return err
 	}
 	return printPublication(command, global, publication{PublishResult: result, path: path, isDryRun: flags.dryRun, byteCount: byteCount}, &log)
 }
 
-// listStoredSources returns files of root, except the skipped ones, as the sources of a publication. A holder that has a
+// listStoredSources returns files, except the skipped ones, as the sources of a publication. A holder that has a
 // file signs its receipt without the bytes, so one is downloaded only for a holder that lacks it.
-func listStoredSources(root fs.FS, files iter.Seq2[client.File, error], isSkipped map[string]bool) iter.Seq2[client.SourceFile, error] {
+func listStoredSources(ctx context.Context, archive *client.Client, files iter.Seq2[client.File, error], isSkipped map[string]bool) iter.Seq2[client.SourceFile, error] {
 	return func(yield func(client.SourceFile, error) bool) {
 		for file, err := range files {
 			if err == nil && file.RetiredEpoch != 0 && !isSkipped[file.Path] {
@@ -123,11 +123,21 @@ func listStoredSources(root fs.FS, files iter.Seq2[client.File, error], isSkippe
 			}
 			source := client.SourceFile{
 				Path: file.Path, Size: file.Size, ModifiedTime: file.Modified, BLAKE3: file.BLAKE3, SHA256: file.SHA256,
-				Open: func() (io.ReadCloser, error) { return root.Open(file.Path) },
+				Open: func() (io.ReadCloser, error) { return openStoredFile(ctx, archive, file), nil },
 			}
 			if !isSkipped[file.Path] && !yield(source, err) {
 				return
 			}
 		}
 	}
+}
+
+// openStoredFile returns the bytes of file, which no report counts as a download. Closing the result ends the read.
+func openStoredFile(ctx context.Context, archive *client.Client, file client.File) io.ReadCloser {
+	reader, writer := io.Pipe()
+	go func() {
+		_, err := archive.ReadFile(download.WithoutCounting(ctx), file, client.ReadOptions{}, writer)
+		writer.CloseWithError(err)
+	}()
+	return reader
 }

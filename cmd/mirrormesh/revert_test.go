@@ -8,14 +8,19 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/usage"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 // acceptChanges makes the servers sign a receipt for every upload and judge each change. They run beforeJudging and afterCertifying once.
@@ -130,5 +135,56 @@ func TestPublisherCommandsWaitForServersThatRestart(t *testing.T) {
 			}
 			f.run(exitSuccess, append(arguments, "--key", "publisher.key")...)
 		})
+	}
+}
+
+func TestRevertIsNoDownload(t *testing.T) {
+	f := newReaderFixture(t, 4)
+	f.checkNoError(trustfile.SaveKey("publisher.key", f.Source.Archive.PublisherKey))
+	f.acceptChanges(func() {}, func() {})
+	epoch := f.Publish(map[string][]byte{"survey/a": []byte("first")})
+	f.Publish(map[string][]byte{"survey/a": []byte("wrong")})
+	var countedCount, inlineCount atomic.Int64
+	for _, server := range f.Servers {
+		accept := server.GetFault()
+		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if apitest.IsObjectRequest(request) && !usage.IsUncounted(request.Header.Get(usage.UncountedHeader), 0) {
+				countedCount.Add(1)
+			}
+			body, _ := io.ReadAll(request.Body)
+			if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("first")) {
+				inlineCount.Add(1)
+			}
+			accept(writer, request, honest)
+		})
+	}
+	f.run(exitSuccess, "revert", "survey", "--epoch", fmt.Sprint(epoch), "--key", "publisher.key", "--no-wait")
+	require.Equal(t, "inlineCount", inlineCount.Load(), 0)
+	archive, err := client.Open(f.ArchiveFile, client.Options{})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, archive.Close()) }()
+	file, err := archive.Resolve(t.Context(), "survey/a", 0)
+	require.NoError(t, err)
+	countedCount.Store(0) // The publisher's spot checks are not of this read.
+	data, err := io.ReadAll(openStoredFile(t.Context(), archive, file))
+	if string(data) != "first" || err != nil || countedCount.Load() != 0 {
+		t.Errorf("data=%q err=%v countedCount=%d, expected the file from uncounted requests", data, err, countedCount.Load())
+	}
+}
+
+func TestTagCannotContradictOneBelowIt(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.acceptChanges(func() {}, func() {})
+	f.Publish(map[string][]byte{"survey/2026/a": []byte("first")})
+	for _, name := range []string{"v1", "v2"} {
+		f.run(exitSuccess, "tag", "survey/2026", name, "--key", "publisher.key")
+	}
+	f.writeSourceFiles(map[string]string{"study/2026/a": "second"})
+	f.checkContains(f.run(exitFailure, "publish", "study", "--as", "survey", "--replace", "--tag", "v1", "--key", "publisher.key"), "nothing was saved")
+	f.Publish(map[string][]byte{"survey/2027/a": []byte("other")})
+	f.run(exitSuccess, "tag", "survey", "v2", "--key", "publisher.key")
+	f.Publish(map[string][]byte{"survey/2026/a": []byte("second")})
+	for _, directory := range []string{"survey", "/"} {
+		f.checkContains(f.run(exitFailure, "tag", directory, "v1", "--key", "publisher.key"), `tag "v1" of directory "survey/2026/"`)
 	}
 }

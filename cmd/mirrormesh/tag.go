@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/publish"
 )
 
 func init() {
@@ -79,7 +82,7 @@ func newTagsCommand(global *globalOptions) *cobra.Command {
 func checkTagIsFree(ctx context.Context, archive *client.Client, publisher *client.Publisher, flags publishFlags, files iter.Seq2[client.SourceFile, error], options client.PublishOptions) error {
 	tagged, err := openSnapshotWithin(ctx, archive, publisher.Timeout, client.SnapshotOptions{Directory: flags.archivePath, Tag: flags.tag})
 	if errors.Is(err, client.ErrNotFound) {
-		return nil
+		return checkPlanKeepsTagsBelow(ctx, archive, publisher, flags, files, options)
 	} else if err != nil {
 		return err
 	}
@@ -87,6 +90,30 @@ func checkTagIsFree(ctx context.Context, archive *client.Client, publisher *clie
 	plan, err := publisher.PublishSorted(ctx, files, options)
 	if err == nil && plan.AddedCount+plan.ReplacedCount+plan.DeletedCount > 0 {
 		return fmt.Errorf("%w: tag %q already names epoch %d, and a tag never changes; nothing was saved", client.ErrConflict, flags.tag, tagged.Epoch().Number)
+	}
+	return err
+}
+
+// checkPlanKeepsTagsBelow refuses a publish after which a directory below it would differ from its own tag of the same name.
+func checkPlanKeepsTagsBelow(ctx context.Context, archive *client.Client, publisher *client.Publisher, flags publishFlags, files iter.Seq2[client.SourceFile, error], options client.PublishOptions) error {
+	directory, err := listing.ParseDirectory(flags.archivePath)
+	if err != nil {
+		return err
+	}
+	tags, conflict := (*publish.Publisher)(publisher).CheckTagsBelow(ctx, directory, flags.tag, archive.Epoch().Number)
+	if len(tags) > 0 {
+		options.DryRun = true
+		options.OnPlanned = func(_ int, file client.PublishedFile) {
+			for _, tag := range tags {
+				if conflict == nil && file.Action != client.ActionUnchanged && strings.HasPrefix(file.Path, tag.Directory+"/") {
+					conflict = publish.NewTagConflictError(tag, file.Path)
+				}
+			}
+		}
+		_, err = publisher.PublishSorted(ctx, files, options)
+	}
+	if conflict != nil {
+		return fmt.Errorf("%w; nothing was saved", conflict)
 	}
 	return err
 }

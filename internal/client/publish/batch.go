@@ -187,7 +187,7 @@ func (p *publication) newBatch(members *membership.Membership, directory map[ide
 	return upload.Batch{
 		ArchiveID: c.ArchiveID, Key: p.key, Policy: members.ResolvePolicy(c.Genesis.Policy), Members: members,
 		LastValidEpoch: p.computeReceiptEpoch(), RefreshLastValidEpoch: p.refreshReceiptEpoch,
-		AllowsPurged: p.options.AllowPurged, CheckPurged: p.checkPurged,
+		AllowsPurged: p.options.AllowPurged, CheckPurged: p.checkPurged, IsStored: p.options.RevertsVersions,
 		Mirrors: directory, Distances: distances, Items: items, HTTPClient: c.HTTPClient, ReadSpan: p.spotCheckSpan, PrepareRead: c.Downloader.Preconnect,
 		Link: &p.uplink, FetchProgress: upload.FetchProgress,
 	}

@@ -43,6 +43,11 @@ func (t Tag) Validate() error {
 // FormatTagPrefix returns what the name of a tag of directory follows in the key of its row.
 func FormatTagPrefix(directory string) string { return tagRowPrefix + directory + "\x00" }
 
+// FormatTagPrefixBelow returns the prefix of the rows of all tags below directory. For the root, those include its own.
+func FormatTagPrefixBelow(directory string) string {
+	return tagRowPrefix + manifest.FormatPrefix(directory)
+}
+
 // ParseTag decodes a row whose key starts with a result of [FormatTagPrefix].
 func ParseTag(row manifest.Row) (_ Tag, publisherNumber uint16, _ error) {
 	directory, name, _ := strings.Cut(strings.TrimPrefix(row.Key, tagRowPrefix), "\x00")

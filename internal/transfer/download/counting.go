@@ -24,6 +24,13 @@ func WithRelayCounting(ctx context.Context) context.Context {
 	return context.WithValue(ctx, countClaimKey{}, new(countClaim))
 }
 
+type uncountedKey struct{}
+
+// WithoutCounting returns a context whose reads no server counts as a reader's.
+func WithoutCounting(ctx context.Context) context.Context {
+	return context.WithValue(ctx, uncountedKey{}, true)
+}
+
 // claimingRequest has a claim for each span. It takes them when it is written, since a request that loses the race for a connection never is.
 type claimingRequest struct {
 	outgoingRequest

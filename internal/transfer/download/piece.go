@@ -34,7 +34,7 @@ func (r *read) newPiece(offset int64) *piece {
 	span := content.AlignSpan(r.Object.Size, offset, end-offset)
 	p := &piece{read: r, span: span, writtenEnd: span.Offset}
 	// A server reads only for itself, and a relay has been counted with its lookup.
-	if r.downloader.options.AuditKey != nil || r.Relay != nil && span.Length == r.Object.Size {
+	if r.isUncounted || r.Relay != nil && span.Length == r.Object.Size {
 		p.count.holder.Store(unavailableClaim)
 	}
 	return p

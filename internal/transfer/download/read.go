@@ -83,6 +83,7 @@ type read struct {
 	output io.Writer
 	result Result
 
+	isUncounted bool
 	// ctx ends with the read, which then waits for tasks.
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -117,6 +118,7 @@ func (d *Downloader) startRead(ctx context.Context, request Request, output io.W
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	r = &read{Request: request, downloader: d, shared: schedule.Read{ByteCount: request.Length, FirstPieceIndex: request.Offset / PieceSize}, output: output, ctx: ctx, cancel: cancel}
+	r.isUncounted = d.options.AuditKey != nil || ctx.Value(uncountedKey{}) != nil
 	if ctx.Value(continuationKey{}) != nil {
 		r.shared.MarkBegun()
 	}

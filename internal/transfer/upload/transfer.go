@@ -122,7 +122,7 @@ func (t *transfer) run(ctx context.Context, reportStall func()) (changeset.Attac
 
 // pushItems sends the offer in header, and the bytes that the holder lacks.
 func (t *transfer) pushItems(ctx context.Context, header protocol.UploadHeader) (protocol.UploadResult, error) {
-	if t.renewalEpoch == 0 && t.measureItems() <= maxInlineSize {
+	if t.renewalEpoch == 0 && !t.batch.IsStored && t.measureItems() <= maxInlineSize {
 		for position := range t.itemIndexes {
 			header.Included = append(header.Included, uint32(position))
 		}

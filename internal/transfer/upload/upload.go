@@ -70,6 +70,8 @@ type Batch struct {
 	RefreshLastValidEpoch func(context.Context) uint64
 	// AllowsPurged is that field of each offer.
 	AllowsPurged bool
+	// IsStored means that the holders probably have the items, so an item is opened only for a holder that has reported its lack.
+	IsStored bool
 	// CheckPurged, if not nil, checks a holder's claim that an item is purged. An error ends the upload.
 	CheckPurged func(context.Context, Item) error
 	// Mirrors holds the address and the audit state of each server that may receive objects.
