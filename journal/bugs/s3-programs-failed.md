@@ -6,6 +6,6 @@
 
 **Fix.** A redirect to GDAL also has S3's `TemporaryRedirect` document, so the stable address relays none of its bytes. **s3cmd is not fixed.** An ETag with a hyphen silences it, but it then compares only sizes, as with `--no-check-md5`, which kept the old bytes of a replaced file. A needless download is the safer result. No server can stop s5cmd, so the manual warns of it.
 
-**Tests.** `TestAnonymousGDALFollowsTheStableAddressOverS3`.
+**Tests.** `TestAnonymousGDALFollowsTheStableAddressOverS3`. `TestKnownIssueEntityTagIsNoMD5` shows what is open.
 
 **Cost.** About 200 bytes for each redirect to GDAL.

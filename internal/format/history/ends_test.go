@@ -6,6 +6,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/report"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 func TestPeriodEndsIfMostLogsWithItsStartSaySo(t *testing.T) {
@@ -28,4 +29,16 @@ func TestPeriodEndsIfMostLogsWithItsStartSaySo(t *testing.T) {
 			t.Errorf("endCount=%d: the events are %s, expected %s", endCount, actual, expected)
 		}
 	}
+}
+
+func TestKnownIssuePastCountDependsOnTheLogsThatAnswer(t *testing.T) {
+	servers, logs := createServers(3), map[signing.PublicKey]Log{}
+	for index, count := range []int64{84, 212, 212} {
+		events := []Event{{UnixMilli: origin.UnixMilli(), Kind: report.EventObserverStarted, IsInitial: true}, {UnixMilli: origin.Add(time.Hour).UnixMilli(), Kind: report.EventFilesAtRisk, Count: count}}
+		logs[servers[index].ID] = Log{Observer: servers[index].ID, StartMilli: origin.UnixMilli(), UntilMilli: origin.Add(100 * time.Minute).UnixMilli(), Events: events}
+	}
+	expected := collectLogs(servers, logs, origin).Events.Events[0].Count
+	delete(logs, servers[2].ID)
+	actual := collectLogs(servers, logs, origin).Events.Events[0].Count
+	knownissue.ExpectFailure(t, actual == expected, "count=%d without one log, and %d with it", actual, expected)
 }
