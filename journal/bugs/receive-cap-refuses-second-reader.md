@@ -9,6 +9,6 @@ The refusal also ignored `redirect_at_cap`, which a model found by reading.
 **Fix.** The cache counts the bytes of its fetches as they start. A read is refused at 20 s, like other waiting work, and is then offered another holder.
 
 **Test.** `TestDownloadsUnderAReceiveCapRefuseNoOtherReader`, `TestReadAheadOfOneDownloadQueuesSecondsOfAReceiveCap` and `TestServerAtItsReceiveCapRedirectsOnRequest` each fail without their part.
-The script passes: no read fails, the small ones take up to 3.1 s, and the download takes 24.7 s as before. `serving/readers-starve-capped-repair` passes too.
+The script passes: no read fails, the small ones take up to 3.2 s, and the download takes 24.7 s as before. `serving/readers-starve-capped-repair` passes too.
 
 **Cost.** A reader of a capped mirror may wait for 20 s where it was refused at once.
