@@ -5,6 +5,7 @@ import (
 	"io"
 	"regexp"
 	"strconv"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -21,6 +22,8 @@ var (
 	valuePattern = regexp.MustCompile(`(?i)^((jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)[-./, ]*\d[-./,: \d]*|true|false)\s*$`)
 	// innerFormulaPattern matches the start of a formula for a spreadsheet that splits at semicolons or tabs, and so misreads the quoting.
 	innerFormulaPattern = regexp.MustCompile(`([;\t\r\n])([" ]*[-=+@])`)
+	// controlPattern matches the control and bidirectional formatting characters, except the tab and the line feed of a quoted cell.
+	controlPattern = regexp.MustCompile(`[\x00-\x08\x0b-\x1f\x7f-\x9f\x{61c}\x{200e}\x{200f}\x{202a}-\x{202e}\x{2066}-\x{2069}]`)
 )
 
 // protectCell puts an apostrophe before text that a spreadsheet could read as a formula, a number, a date or a truth value.
@@ -30,6 +33,11 @@ func protectCell(text string) string {
 		return "'" + text
 	}
 	return text
+}
+
+// escapeCharacter returns the Go escape of character, which a terminal does not execute.
+func escapeCharacter(character string) string {
+	return strings.Trim(strconv.QuoteToASCII(character), `"`)
 }
 
 func formatCell(number *int64) string {
@@ -46,7 +54,7 @@ func WriteUsageCSV(output io.Writer, usage report.Usage) error {
 	row := make([]string, len(usageColumns))
 	writeRow := func(cells map[string]string) {
 		for index, column := range usageColumns {
-			row[index] = cells[column]
+			row[index] = controlPattern.ReplaceAllStringFunc(cells[column], escapeCharacter)
 		}
 		_ = writer.Write(row)
 	}

@@ -13,6 +13,7 @@ func TestNamesStayTextInTheUsageCSV(t *testing.T) {
 	for name, expected := range map[string]string{
 		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", "\t=1": "'\t'=1", " =1": "' =1", "＝1": "'＝1", "2026/03": "'2026/03", "'a": "''a", "été,\"=1\n": "été,\"=1\n",
 		"March 2024": "'March 2024", "may-5": "'may-5", "TRUE": "'TRUE", "marine/2024": "marine/2024", "a;=1+1;": "a;'=1+1;", "a\n=1": "a\n'=1",
+		"a\x1b[2J\r\u009b\u202e": `a\x1b[2J\r\u009b\u202e`,
 	} {
 		var output bytes.Buffer
 		err := WriteUsageCSV(&output, report.Usage{
