@@ -29,10 +29,10 @@ func (s *keyScanner) scanCompressedFile() error {
 	}
 	compressed := io.NewSectionReader(s.file, 0, s.file.Size())
 	switch {
-	case bytes.HasPrefix(magic, []byte(bzip2Magic)):
+	case bytes.HasPrefix(magic, []byte(bzip2Magic)) && magic[3] >= '1' && magic[3] <= '9':
 		expanded := &io.LimitedReader{R: bzip2.NewReader(compressed), N: maxBzip2Bytes}
 		err := s.scanExpanded(expanded, 0)
-		if expanded.N == 0 {
+		if _, decodeErr := expanded.Read(make([]byte, 1)); expanded.N == 0 || !errors.Is(decodeErr, io.EOF) {
 			s.limitCoverage(CoveragePartial)
 		}
 		return err

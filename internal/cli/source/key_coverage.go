@@ -1,7 +1,9 @@
 package source
 
 import (
+	"archive/zip"
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -76,4 +78,20 @@ func (t *textScanner) inspectFormats(limit int) {
 func isUnopened(data []byte, isNested bool) bool {
 	hasMagic := func(magic string) bool { return bytes.HasPrefix(data, []byte(magic)) }
 	return slices.ContainsFunc(unopenedMagics, hasMagic) || (isNested && (hasMagic(bzip2Magic) || hasMagic(zstandardMagic)))
+}
+
+// isUnopenedZipMember reports whether data starts with the local header of a zip member that the search does not open.
+func isUnopenedZipMember(data []byte) bool {
+	const versionOffset, flagsOffset, methodOffset, encryptedFlag, minVersion, maxVersion, maxMethod = 4, 6, 8, 1, 10, 63, 99
+	if len(data) < zipHeaderBytes || !bytes.HasPrefix(data, []byte(zipMagic)) {
+		return false
+	}
+	version, method := data[versionOffset], binary.LittleEndian.Uint16(data[methodOffset:])
+	if version < minVersion || version > maxVersion || method > maxMethod { // The magic number is part of other data.
+		return false
+	}
+	if data[flagsOffset]&encryptedFlag != 0 || (method != zip.Store && method != zip.Deflate) {
+		return true
+	}
+	return method == zip.Store && isUnopened(data[min(zipHeaderBytes+int(measureZipHeaderFields(data)), len(data)):], true)
 }

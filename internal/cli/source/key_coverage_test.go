@@ -79,14 +79,27 @@ func TestUnopenedDataMakesTheCoveragePartial(t *testing.T) {
 	_, err := writer.CreateRaw(&zip.FileHeader{Name: "secret", Flags: 1})
 	require.NoError(t, err, writer.Close())
 	members := fstest.MapFS{"a": {Data: []byte(rows)}}
+	encodeNestedZip := func(header zip.FileHeader, data string) string {
+		var inner strings.Builder
+		writer := zip.NewWriter(&inner)
+		header.Name, header.ReaderVersion, header.CompressedSize64 = "member", 20, uint64(len(data))
+		member, err := writer.CreateRaw(&header)
+		require.NoError(t, err)
+		_, err = io.WriteString(member, data)
+		require.NoError(t, err, writer.Close())
+		return encodeGzip(t, inner.String())
+	}
 	for expected, files := range map[KeyCoverage]map[string]string{
 		CoveragePartial: {
 			"xz": xz, "xz in gzip": encodeGzip(t, xz), "bzip2 in zip": encodeZip(t, fstest.MapFS{"a": {Data: []byte(bzipped)}}),
 			"xz late in tar": encodeTar(t, fstest.MapFS{"a": members["a"], "b": {Data: []byte(xz)}}), "encrypted zip": encrypted.String(),
 			"large bzip2": strings.Repeat(decodeBase64(t, bzip2Mebibyte), 17), "large window": encodeZstandard(2 * maxZstandardWindowBytes),
+			"nested encrypted zip": encodeNestedZip(zip.FileHeader{Flags: 1}, rows), "nested LZMA zip": encodeNestedZip(zip.FileHeader{Method: 14}, rows),
+			"xz in nested zip": encodeNestedZip(zip.FileHeader{}, xz), "truncated bzip2": bzipped[:len(bzipped)/2],
 		},
 		CoverageComplete: {
 			"empty": "", "text": rows, "tar.gz": encodeGzip(t, encodeTar(t, members)), "zip": encodeZip(t, members), "bzip2": bzipped, "Zstandard": encodeZstandard(1 << 20),
+			"nested stored zip": encodeNestedZip(zip.FileHeader{}, rows), "false zip header": zipMagic + rows, "false bzip2 header": bzip2Magic + " is a name",
 		},
 	} {
 		for name, contents := range files {

@@ -55,6 +55,13 @@ func (s *keyScanner) scanCompressed(stream io.Reader, depth int) error {
 			return selectFileError(err)
 		}
 		s.expandedBytes[depth] += decoderCostBytes
+		start, err := reader.Peek(headerWindowBytes)
+		if err := selectFileError(err); err != nil {
+			return err
+		}
+		if isUnopenedZipMember(start) {
+			s.limitCoverage(CoveragePartial)
+		}
 		input := &lookaheadReader{source: reader}
 		expanded, err := openDecoder(input)
 		if err == nil {
