@@ -30,6 +30,24 @@ func TestPublishRefusesAnExcludeThatNamesAFileWithoutMatchingIt(t *testing.T) {
 	f.checkContains(f.planPublication(exitUsage, "source", "--as", "directory", "--delete", "--exclude", "directory/file"), `pass --exclude="/file"`)
 }
 
+func TestPublishRefusesAnExcludeThatStartsWithANameOfTheTree(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.writeSourceFiles(map[string]string{"lab/survey/private/names.csv": "1", "lab/survey/lab/data": "2", "lab/survey/data": "3"})
+	for _, pattern := range []string{"survey/private", "/survey/private/", "/surveys/2026/private"} {
+		f.checkContains(f.planPublication(exitUsage, "lab/survey", "--as", "surveys/2026", "--exclude", pattern), `pass --exclude="/private`)
+	}
+	f.checkContains(f.planPublication(exitSuccess, "lab/survey", "--as", "lab", "--exclude", "/lab/d*"), "2 added")
+}
+
+func TestPublishAcceptsAnExcludeWithALiteralCommaOrSpace(t *testing.T) {
+	f := newOwnerFixture(t)
+	f.writeSourceFiles(map[string]string{"source/a.py": "1", "source/a.py,v": "2", "source/cover": "3"})
+	for pattern, expected := range map[string]string{"*,v": "3 added", "*,*": "3 added", "* ": "4 added", `*.py\,cover`: "4 added"} {
+		f.checkContains(f.planPublication(exitSuccess, "source", "--as", "new", "--exclude", pattern), expected)
+	}
+	f.checkContains(f.planPublication(exitUsage, "source", "--as", "new", "--exclude", "*.py,cover"), `a literal comma is \,`)
+}
+
 func TestGetKeepsAFileThatAnExcludeNamesWithoutMatchingIt(t *testing.T) {
 	f := newReaderFixture(t, 1)
 	f.Publish(map[string][]byte{"survey/README": []byte("archive")})

@@ -77,15 +77,43 @@ func findStoredName(directory, name string) (storedName string) {
 // escapeBrackets escapes the glob characters that do not match themselves.
 var escapeBrackets = strings.NewReplacer(`\`, `\\`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`).Replace
 
-// listReadings returns the patterns that the author of pattern may have meant.
-func listReadings(pattern, directory string, prefixes []string) (readings []string) {
-	spellings := []string{pattern, filepath.ToSlash(strings.TrimSpace(pattern))}
-	for part := range strings.SplitSeq(pattern, ",") {
-		if part != pattern && !strings.Contains(pattern, "{") {
-			spellings = append(spellings, strings.TrimSpace(part))
+// listSpellings returns pattern, and the patterns in it if it is a comma-separated list or has surrounding white space.
+// Nobody means to exclude everything, so the comma of "*,v" and the space of "* " are literal.
+func listSpellings(pattern string) []string {
+	parts := []string{filepath.ToSlash(pattern)}
+	if !strings.Contains(pattern, "{") && !strings.Contains(pattern, `\,`) {
+		parts = strings.Split(parts[0], ",")
+	}
+	for index, part := range parts {
+		if parts[index] = strings.TrimSpace(part); parts[index] == "*" {
+			return []string{pattern}
 		}
 	}
-	for _, spelling := range spellings {
+	return append([]string{pattern, filepath.ToSlash(strings.TrimSpace(pattern))}, parts...)
+}
+
+// listOuterPrefixes returns prefixes and the last segments of directory, each with and without a leading slash.
+// tar and rsync start a pattern with the name of the tree.
+func listOuterPrefixes(directory string, prefixes []string) (outer []string) {
+	absolute, _ := filepath.Abs(directory) // After an error it has no segment.
+	names := slices.Clone(prefixes)
+	for _, rest, hasSlash := strings.Cut(filepath.ToSlash(absolute), "/"); hasSlash && directory != ""; _, rest, hasSlash = strings.Cut(rest, "/") {
+		names = append(names, rest+"/")
+	}
+	for _, name := range names {
+		// If the tree has an entry with the first name, the pattern is about that entry.
+		first, _, _ := strings.Cut(name, "/")
+		if _, err := os.Lstat(directory + "/" + first); first != "" && (directory == "" || err != nil) {
+			outer = append(outer, name, "/"+name)
+		}
+	}
+	return outer
+}
+
+// listReadings returns the patterns that the author of pattern may have meant.
+func listReadings(pattern, directory string, prefixes []string) (readings []string) {
+	prefixes = slices.Concat(prefixes, listOuterPrefixes(directory, prefixes))
+	for _, spelling := range listSpellings(pattern) {
 		readings = append(readings, spelling)
 		if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(spelling, "~/") { // A shell does not expand --exclude=~/NAME.
 			spelling = filepath.ToSlash(home) + spelling[1:]
@@ -109,8 +137,12 @@ func (g ExcludeGuard) IsEmpty() bool { return len(g.intended) == 0 }
 func (g ExcludeGuard) CheckName(name string, isDirectory bool) error {
 	for index, intended := range g.intended {
 		if (Filter{Patterns: g.intended[index : index+1]}).MatchesPattern(name, isDirectory) {
-			return fmt.Errorf("%w: --exclude=%q does not match %q, since it is one glob, relative to the top of the tree and compared byte by byte; pass --exclude=%q",
-				ErrIneffectiveExclude, g.written[index], name, intended)
+			advice := ""
+			if strings.Contains(g.written[index], ",") && !strings.Contains(intended, ",") {
+				advice = `; a literal comma is \,`
+			}
+			return fmt.Errorf("%w: --exclude=%q does not match %q, since it is one glob, relative to the top of the tree and compared byte by byte; pass --exclude=%q%s",
+				ErrIneffectiveExclude, g.written[index], name, intended, advice)
 		}
 	}
 	return nil
