@@ -119,7 +119,7 @@ type PublishOptions struct {
 	// it, so each change of such a path by another publisher makes the call plan again.
 	IsExcluded func(path string) bool
 	// AllowRetired allows the bytes of a retired version, which are otherwise a [*RetiredError]: at that version's
-	// path, and at any other unless they are empty or a readable version has them too.
+	// path, and at any other unless a readable version has them too. An empty file is always allowed.
 	AllowRetired bool
 	// AllowPurged allows content that the admins have purged. It implies AllowRetired.
 	AllowPurged bool

@@ -166,6 +166,9 @@ func stagePlan(ctx context.Context, p *publication, owner changeset.StageOwner) 
 		if len(part) == 0 {
 			return batches.flush()
 		}
+		if err := p.checkContentsNotRetired(ctx, resumed); err != nil { // No batch of this call checks them.
+			return err
+		}
 		return restoreFiles(ctx, p, window, resumed)
 	})
 	if err == nil {

@@ -119,10 +119,11 @@ func publishSources(ctx context.Context, p *Publisher, files iter.Seq2[*model.So
 			return model.PublishResult{}, err
 		}
 		if err := plan.planFirst(ctx); err != nil {
-			return model.PublishResult{}, err
+			return model.PublishResult{}, plan.appendOtherRetiredFiles(ctx, err)
 		}
 	}
-	return plan.run(ctx)
+	result, err := plan.run(ctx)
+	return result, plan.appendOtherRetiredFiles(ctx, err)
 }
 
 // planFirst makes the first plan, and uploads the unchanged files that the holders have lost.
