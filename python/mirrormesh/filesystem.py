@@ -354,8 +354,10 @@ class MirrorMeshFileSystem(AbstractFileSystem):
                     response = self._send_request("save", rpath, destinations=[encoded])
                     finish_downloads(response, save_file, callback.relative_update)
                     return
-                if is_directory:
-                    rpath, lpath = rpath.rstrip("/") + "/", target
+                if is_directory:  # fsspec would give a sole file within maxdepth the name of the directory.
+                    directory = self._strip_protocol(rpath)
+                    rpath = self.find(directory, maxdepth=maxdepth, withdirs=maxdepth is None)
+                    lpath = [os.path.join(target, path.removeprefix(directory).lstrip("/")) for path in rpath]
                 elif self.isfile(rpath):
                     rpath, lpath = [rpath], [target]
         pairs = plan_downloads(self, rpath, lpath, recursive=recursive, maxdepth=maxdepth, **kwargs)

@@ -17,6 +17,7 @@ class LocalFileTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         publish_files("local", CONTENTS)
+        publish_files("sole", {"README": b"archive", "deep/results.csv": b"1,2"})
         publish_files("\u00e9t\u00e9", CONTENTS)
 
     def setUp(self) -> None:
@@ -56,6 +57,11 @@ class LocalFileTest(unittest.TestCase):
         self.fs.get("local", str(self.root), recursive=True, callback=fsspec.Callback())
         self.assertEqual((self.root / "README").read_bytes(), b"own")
         self.assertEqual((self.root / "local/README").read_bytes(), b"archive")
+
+    def test_get_with_maxdepth_keeps_the_name_of_a_sole_file(self) -> None:
+        self.fs.get("sole", str(self.root), recursive=True, maxdepth=1)
+        self.assertEqual((self.root / "sole/README").read_bytes(), b"archive")
+        self.assertFalse((self.root / "sole/deep").exists())
 
     def test_get_saves_a_top_level_file_into_a_directory(self) -> None:
         run_publisher_command("publish", __file__, "--as", "LICENSE", "--replace")
