@@ -283,6 +283,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [review-of-disks-and-protocol-changes](review-of-disks-and-protocol-changes.md) | A review of several disks, and of the protocol changes since e4dcea33 |
 | [review-of-the-testers-fixes](review-of-the-testers-fixes.md) | A review of the testers' own fixes |
 | [review-of-the-last-changes](review-of-the-last-changes.md) | A review of broadcasts, stripes, the merge's `--keep` and repair's waits, and tests of the open bugs |
+| [independent-test-of-request-budgets](independent-test-of-request-budgets.md) | An independent test of the request budgets |
 | [audit-leads](audit-leads.md) | Leads on audits |
 | [storage-leads](storage-leads.md) | Suspected storage bugs without a script |
 | [operator-leads](operator-leads.md) | Leads on the operator's tools |
