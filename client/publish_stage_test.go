@@ -229,3 +229,23 @@ func TestCommandsThatChangeDifferentPathsHaveTheirOwnStages(t *testing.T) {
 		})
 	}
 }
+
+func TestPublishResumesItsStageAfterItsFirstFilesWereSavedSeparately(t *testing.T) {
+	mesh := startStagingMesh(t)
+	firstFiles := listNumberedFiles("a", 0, protocol.MaxListCount)
+	files := slices.Concat(firstFiles, listNumberedFiles("b", 0, largeFileCount))
+	mesh.beforeCommit.Store(new(func() bool { return false }))
+	if _, err := mesh.publisher.Publish(t.Context(), files, client.PublishOptions{}); err == nil {
+		t.Fatal("Publish succeeded, expected the refusal of its commit")
+	}
+	contents := map[string][]byte{}
+	for _, file := range firstFiles {
+		contents[file.Path] = []byte(storedText)
+	}
+	mesh.Publish(contents)
+	mesh.stagedCount.Store(0)
+	_, err := mesh.publisher.Publish(t.Context(), files, client.PublishOptions{})
+	if header := mesh.Source.Current().Header; err != nil || mesh.stagedCount.Load() != 0 || header.StagedCount != 0 {
+		t.Errorf("Publish = %v with stagedCount=%d header=%+v, expected no new staged operation and no stage", err, mesh.stagedCount.Load(), header)
+	}
+}

@@ -4,7 +4,7 @@
 
 **Cause.** A stage was found and named by the first paths of the source, changed or not. Two updates of one directory that exclude each other's paths shared one too.
 
-**Fix.** A stage is found by the first paths that the plan saves. A new name has a digest of those, or of an update's exclusions.
+**Fix.** A stage is found by the first paths that the plan saves. A new name has a digest of [all paths of the source](saved-subdirectory-orphans-stage.md), or of an update's exclusions.
 
 **Test,** seen to fail: `TestCommandsThatChangeDifferentPathsHaveTheirOwnStages`. The script passes.
 

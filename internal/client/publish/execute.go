@@ -113,8 +113,8 @@ func selectStageName(ctx context.Context, p *publication) (string, error) {
 		}
 	}
 	switch name := "publish " + getDirectory(p.options) + "/"; {
-	case p.options.Directory == "":
-		return appendDigest("publish from "+first[0], first), nil
+	case p.options.Directory == "": // Unlike the paths to save, those of the source do not depend on other commands.
+		return appendDigest("publish from "+p.sources.first[0].Path, p.sources.pathDigest), nil
 	case len(p.options.ExcludedPatterns) > 0: // Two updates of one directory may exclude each other's paths.
 		return appendDigest(name, p.options.ExcludedPatterns), nil
 	default:
@@ -122,8 +122,8 @@ func selectStageName(ctx context.Context, p *publication) (string, error) {
 	}
 }
 
-func appendDigest(name string, values []string) string {
-	return fmt.Sprintf("%s #%.8s", name, signing.HashValue("stage-name/1", values))
+func appendDigest(name string, value any) string {
+	return fmt.Sprintf("%s #%.8s", name, signing.HashValue("stage-name/1", value))
 }
 
 // stagePlan plans again, makes the call's stage hold exactly the operations of that plan, and commits it.

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -29,6 +30,8 @@ type sourceSet struct {
 	byteCount int64
 	// first holds the first files, up to one more than a query can name.
 	first []*model.SourceFile
+	// pathDigest covers all paths, and is the same in every process.
+	pathDigest []byte
 }
 
 // newSourceSet checks the paths against each other.
@@ -36,6 +39,7 @@ func newSourceSet(files iter.Seq2[*model.SourceFile, error]) (sourceSet, error) 
 	set, previousPath := sourceSet{files: files}, ""
 	var stack manifest.FileStack
 	var digest uint64
+	pathHash := sha256.New()
 	for file, err := range files {
 		if err != nil {
 			return sourceSet{}, err
@@ -56,8 +60,9 @@ func newSourceSet(files iter.Seq2[*model.SourceFile, error]) (sourceSet, error) 
 		}
 		set.fileCount, set.byteCount, previousPath = set.fileCount+1, set.byteCount+file.Size, file.Path
 		digest = extendDigest(digest, file)
+		pathHash.Write([]byte(file.Path + "\x00"))
 	}
-	set.files = requireSameFiles(files, digest)
+	set.files, set.pathDigest = requireSameFiles(files, digest), pathHash.Sum(nil)
 	return set, nil
 }
 
