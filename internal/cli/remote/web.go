@@ -60,6 +60,10 @@ func isSameServer(first, target *url.URL) bool {
 // probe uses GET, since a signed URL permits no other method.
 func (w *Web) probe(ctx context.Context, name, location string) (response, error) {
 	result, err := w.request(ctx, name, location, "bytes=0-0")
+	if err == nil && result.Size == 0 { // No later request would check that size.
+		_ = result.body.Close() // Nothing was written.
+		result, err = w.request(ctx, name, location, "")
+	}
 	if result.Version == "" { // A generated file has other validators in each response.
 		result.Validators = Validators{}
 	}

@@ -2,6 +2,7 @@ package source
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -171,4 +172,20 @@ func TestKnownIssueErrorDocumentThatIsNotHTMLIsImported(t *testing.T) {
 	})
 	actual := runImport(t, tree, err)
 	knownissue.ExpectFailure(t, actual != "a.nc="+document, "result=%q", actual)
+}
+
+func TestEmptyAnswerToARangeIsNotTakenForTheFile(t *testing.T) {
+	tree, err := openURLs(t, "URL/a.csv", Options{}, func(writer http.ResponseWriter, request *http.Request) {
+		if writer.Header().Set("ETag", `"1"`); request.Header.Get("Range") == "" {
+			serveText(oldTime, "data")(writer, request)
+		}
+	})
+	require.Equal(t, "import", runImport(t, tree, err), "a.csv=data")
+}
+
+func TestURLAsAnExcludeIsRefused(t *testing.T) {
+	_, err := openURLs(t, "URL/private.csv", Options{Filter: Filter{Patterns: []string{"http://user:secret@127.0.0.1/private.csv"}}}, serveText(oldTime, "data"))
+	if !errors.Is(err, ErrIneffectiveExclude) || strings.Contains(err.Error(), "secret") {
+		t.Errorf("OpenURLList = %v, expected ErrIneffectiveExclude without the password", err)
+	}
 }

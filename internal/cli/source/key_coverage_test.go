@@ -124,3 +124,8 @@ func TestKnownIssueKeyInUnopenedCompressionIsNotFound(t *testing.T) {
 	keyCount := countKeys(t, decodeBase64(t, xzTestKey))
 	knownissue.ExpectFailure(t, keyCount > 0, "keyCount=%d", keyCount)
 }
+
+func TestKnownIssueCompressionInAnotherContainerGetsNoWarning(t *testing.T) {
+	coverage := scanForKeys(t, fmt.Sprintf("!<arch>\n%-58s`\n", "data.tar.xz")+decodeBase64(t, xzTestKey), 0).coverage
+	knownissue.ExpectFailure(t, coverage == CoveragePartial, "coverage=%d", coverage)
+}

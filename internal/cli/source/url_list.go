@@ -16,6 +16,11 @@ import (
 // OpenURLList lists the files at the URLs of listPath. A line is a URL and, after a tab, an optional name.
 // The default name is the path of the URL.
 func OpenURLList(ctx context.Context, listPath string, options Options) (*Tree, error) {
+	for index, pattern := range options.Filter.Patterns {
+		if strings.Contains(pattern, "://") { // It is not quoted, since it may have credentials.
+			return nil, fmt.Errorf("%w: --exclude number %d is a URL; pass the name of the file, which is by default the path of its URL", ErrIneffectiveExclude, index+1)
+		}
+	}
 	list, err := os.Open(listPath)
 	if err != nil {
 		return nil, err
