@@ -17,7 +17,7 @@ Open: compression inside another container, such as `.deb`, and the old `.lzma` 
 
 ## What held
 
-- 27 scripts of the fixed bugs, and 9 runs of older or repeated ones after the first of these fixes.
+- 27 scripts of the fixed bugs, and 11 older or repeated ones after all of these fixes but that of URLs.
 - The hash cache, against a rewrite with the same size and time, and writes through a mapping, in `publish`; against the first in `get -r`.
 - 29 compressed and plain files, each twice: the second dry run gave the same refusal or warning. No clean file got either.
 - The refusal of retired bytes against servers of b6a80594. Bytes with 20 retired versions and one readable one were accepted.
