@@ -110,7 +110,7 @@ Interrupting this command does not end the drain, and neither does a restart; --
 		if err != nil {
 			return err
 		}
-		summary := "The other disks hold every intact block of the data directory, which takes no more files."
+		summary := "The data directory has no intact object, and takes none."
 		if isFurtherDisk {
 			summary = fmt.Sprintf("The other disks hold every intact block of %s. It is safe to unmount.", directory)
 			if err := server.editDisk(ctx, directory, false, false); err != nil {
