@@ -171,7 +171,8 @@ func (m *testMesh) requireDataSetLimits(target testnet.Server) {
 		{"1 MiB of HTML", "README.md", asText, 31, func(count int) string { return repeat("[a] ", count) + "\n\n[a]: http://b/" + repeat("c", 32<<10) }},
 		{"100,000 for its lines", "README.md", asText, 1000, func(count int) string { return repeat("|", 100) + repeat("\na", count-1) }},
 		{"8 million for the links", "README.md", asText, 1024, func(count int) string { return repeat("](", count) + repeat("a", 8192-2*count) }},
-		{"1 million for its lines", "README.md", asText, 1000, func(count int) string { return repeat("- ", 500) + repeat("a\n", count) }},
+		{"1 million for its lines", "README.md", asText, 1000, func(count int) string { return "a\n" + repeat(" ", 1000) + repeat("a\n", count-1) }},
+		{"the markers after the eighth", "README.md", asText, 1030, func(count int) string { return repeat("- ", 500) + repeat("a", count) }},
 		{"8 million pairs", "README.md", asText, 4000, func(count int) string { return repeat("a_", count) }},
 	}
 	tree := map[string][]byte{}
