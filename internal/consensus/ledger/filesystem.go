@@ -121,6 +121,7 @@ func (f *failStopFS) Rename(oldName, newName string) error {
 
 // Link, Remove and RemoveAll return their errors, which Pebble tolerates.
 func (f *failStopFS) Link(oldName, newName string) error {
+	defer f.accesses.beginAccess().Add(-1)
 	if err := f.failure.get(); err != nil {
 		return err
 	}
@@ -128,6 +129,7 @@ func (f *failStopFS) Link(oldName, newName string) error {
 }
 
 func (f *failStopFS) Remove(name string) error {
+	defer f.accesses.beginAccess().Add(-1)
 	if f.failure.get() != nil {
 		return nil
 	}
@@ -135,10 +137,16 @@ func (f *failStopFS) Remove(name string) error {
 }
 
 func (f *failStopFS) RemoveAll(name string) error {
+	defer f.accesses.beginAccess().Add(-1)
 	if f.failure.get() != nil {
 		return nil
 	}
 	return f.FS.RemoveAll(name)
+}
+
+func (f *failStopFS) Stat(name string) (vfs.FileInfo, error) {
+	defer f.accesses.beginAccess().Add(-1)
+	return f.FS.Stat(name)
 }
 
 func (f *failStopFS) MkdirAll(directory string, mode os.FileMode) error {
@@ -185,6 +193,7 @@ func (f *failStopFile) SyncTo(length int64) (isFullSync bool, err error) {
 }
 
 func (f *failStopFile) Close() error {
+	defer f.fileSystem.accesses.beginAccess().Add(-1)
 	err := f.File.Close()
 	return f.runOnce(func() error { return err })
 }
