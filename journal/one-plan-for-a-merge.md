@@ -30,5 +30,5 @@ The commit now marks its histories, and a repetition plans only their retirement
 ## Left
 
 - A file that a lost history added and retired answers 404, not 410. An entry that is retired from its start needs a new certified rule, and adding it first would publish it for an epoch.
-- A merge refuses while another server reports a later lost retirement. One that does not answer cannot, so what it has retired is readable until its own merge. Waiting for every server would let one that is gone block all merges.
+- A merge first refused only while another server reported a later lost retirement, lest one that is gone block all merges. That revived files, so it now [waits for every active server](bugs/merge-revives-retirement-of-offline-server.md).
 - A merge still cannot say which files a later `publish` found unchanged.

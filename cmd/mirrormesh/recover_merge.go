@@ -35,7 +35,7 @@ since former voters can forge a lost history.`,
 	command.Flags().StringVar(&keyFile, "key", "", "sign with the publisher key in `FILE`, which must have no prefixes")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the changes only")
 	command.Flags().BoolVar(&options.SkipMissing, "skip-missing", false, "leave out the files of which no server has an intact copy")
-	command.Flags().BoolVar(&options.IgnoreLaterHistories, "ignore-later-histories", false, "merge although another server reports a later lost retirement")
+	command.Flags().BoolVar(&options.IgnoreLaterHistories, "ignore-later-histories", false, "merge although another server reports a lost retirement, or does not answer")
 	command.Flags().StringArrayVar(&options.Overwrite, "overwrite", nil, "repeat the undecided lost changes in the file or directory `PATH`; may be repeated")
 	command.Flags().StringArrayVar(&options.Keep, "keep", nil, "keep the archive's versions in the file or directory `PATH`; may be repeated, and the longest match applies")
 	_ = command.MarkFlagRequired("key") // It fails only for an unknown flag.

@@ -7,6 +7,6 @@
 **Fix.** Only of the procedure: the server joins again under a new key with its present data directory, which keeps the abandoned ledger. The manual and the state's remedy say so.
 The server still does not notice the recovery by itself.
 
-**Test.** A copy of the tester's script with those steps merged all 5 files. The project has no test of it.
+**Test.** A copy of the tester's script with those steps merged all 5 files. `TestKnownIssueServerAdmittedInLostEpochsMissesTheRecovery` shows what is left.
 
 **Cost.** A new admission.

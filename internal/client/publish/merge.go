@@ -106,10 +106,14 @@ func (m *historyMerge) runPlan(ctx context.Context) error {
 			"repeat them with --overwrite PATH, or decline them with --keep PATH", model.ErrConflict, len(plan.Undecided), plan.Undecided[0].Path)
 	}
 	m.planEpoch, m.publication.options.AllowPurged = plan.Epoch, plan.SavesPurged
-	if m.result.Missing, err = m.sources.locateObjects(ctx, plan.Operations); err != nil {
+	missing, err := m.sources.locateObjects(ctx, plan.Operations)
+	if len(missing) > 0 {
+		err = m.checkOfflineDisks(ctx, missing[0])
+	}
+	if err != nil {
 		return err
 	}
-	if missing := m.result.Missing; len(missing) > 0 && !m.options.SkipMissing {
+	if m.result.Missing = missing; len(missing) > 0 && !m.options.SkipMissing {
 		return fmt.Errorf("%w: no server of the archive has an intact copy of %d lost files, such as %q; admit or restore their holders, or give them up with --skip-missing",
 			model.ErrUnavailable, len(missing), missing[0])
 	}
@@ -119,6 +123,11 @@ func (m *historyMerge) runPlan(ctx context.Context) error {
 		addOperations(&m.result, plan.LaterRetirements)
 		return nil
 	}
+	return m.certifyPlan(ctx, plan, fetched)
+}
+
+// certifyPlan certifies each step of plan. fetched is that of [historyMerge.certifyStep].
+func (m *historyMerge) certifyPlan(ctx context.Context, plan merge.Plan, fetched merge.FilePlan) error {
 	for step, getRest, exists := plan.SplitFirstStep(); exists; {
 		epoch, err := m.certifyStep(ctx, step, fetched)
 		if err != nil {

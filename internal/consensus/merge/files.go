@@ -66,6 +66,7 @@ func (p *historyPlanner) planHistory(others []History) {
 		}
 	} else if len(paths) > 0 {
 		p.plan.Marks = slices.Insert(p.plan.Marks, 0, hashCommittedHistory(p.lost)) // The commit has room for the first marks.
+		p.plan.HistoryMarkCount++
 		changes := slicemap.Convert(paths, p.planRemovals)
 		for index, path := range paths {
 			p.planSaves(path, changes[index])

@@ -14,7 +14,9 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/merge"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 )
 
@@ -33,8 +35,14 @@ type abandonedLedgers struct {
 	logger    *slog.Logger
 	// mutex is held while a ledger is open or is deleted, since a database opens only once.
 	mutex sync.Mutex
-	// retirementEpochs has the result of [merge.FindLastRetirement] at the last inspection of each path.
-	retirementEpochs sync.Map
+	// retirements has the lostRetirement of the last inspection of each path.
+	retirements sync.Map
+}
+
+// lostRetirement is the result of [merge.FindLastRetirement] for the ledger with headerHash. It is zero for an unreadable one.
+type lostRetirement struct {
+	epoch      uint64
+	headerHash signing.Hash
 }
 
 // listPaths returns the directories of the abandoned ledgers, oldest first.
@@ -86,6 +94,12 @@ func (a *abandonedLedgers) planMerge(ctx context.Context, archive mergeTarget, c
 func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archive mergeTarget) (lost lostLedger, isRedundant bool, _ error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	var retirement lostRetirement
+	defer func() {
+		if ctx.Err() == nil {
+			a.retirements.Store(path, retirement)
+		}
+	}()
 	lost, err := a.openLostLedger(ctx, path)
 	if err != nil {
 		return lost, false, err
@@ -93,7 +107,7 @@ func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archi
 	defer func() { _ = lost.Close() }() // It is read-only.
 	if history, _, err := listUnmergedHashes(lost.Current(), archive.Current(), nil); err == nil {
 		epoch, _ := merge.FindLastRetirement(history) // isLedgerRedundant meets the same error.
-		a.retirementEpochs.Store(path, epoch)
+		retirement = lostRetirement{epoch, history.HeaderHash}
 		lost.withdrawn, _ = merge.ListWithdrawn(history, archive.Current().Table) // After an error, more bytes stay.
 	}
 	if err := lost.checkComplete(archive.Current()); err != nil {
@@ -110,20 +124,29 @@ func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archi
 // newLostEpochsHandler serves [merge.LostEpochsRoute].
 func (a *abandonedLedgers) newLostEpochsHandler(s *Services) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
-		report := merge.LostEpochsReport{Epochs: []uint64{}}
-		paths, _ := a.listPaths() // releaseWhenMerged logs that error.
-		for _, path := range paths {
-			value, _ := a.retirementEpochs.Load(path)
-			if epoch, _ := value.(uint64); epoch != 0 {
-				report.Epochs = append(report.Epochs, epoch)
-			}
-		}
+		report := a.reportLostEpochs(s.getMergeTarget())
 		if s.Catchup.CheckHalted() != nil {
-			report.Epochs = append(report.Epochs, s.Ledger.Current().Header.Epoch)
+			report.Epochs = append(report.Epochs, report.Epoch)
 		}
 		writer.Header().Set("Cache-Control", "no-store")
 		writeJSON(writer, http.StatusOK, report)
 	}
+}
+
+func (a *abandonedLedgers) reportLostEpochs(archive mergeTarget) merge.LostEpochsReport {
+	state := archive.Current()
+	paths, err := a.listPaths()
+	report := merge.LostEpochsReport{Epochs: []uint64{}, Epoch: state.Header.Epoch, IsIncomplete: err != nil, OfflineDiskCount: archive.countOfflineDisks()}
+	for _, path := range paths {
+		value, isInspected := a.retirements.Load(path)
+		retirement, _ := value.(lostRetirement)
+		isAnnounced, _ := merge.IsAnnounced(state.Table, retirement.headerHash) // Both are false after an error.
+		isMerged, _ := changeset.IsHeaderMerged(state.Table, retirement.headerHash)
+		if report.IsIncomplete = report.IsIncomplete || !isInspected; retirement.epoch != 0 && !isAnnounced && !isMerged {
+			report.Epochs = append(report.Epochs, retirement.epoch)
+		}
+	}
+	return report
 }
 
 // releaseWhenMerged deletes each ledger once archive lacks no change of it or has merged it, and leaves its pins and its retired objects to store.
@@ -145,10 +168,10 @@ func (a *abandonedLedgers) releaseWhenMerged(ctx context.Context, archive mergeT
 	releasers.Wait()
 }
 
-// waitUntilRedundant inspects the ledger at path again after each merge that may concern it. It is false if ctx ends, or no merge can release that ledger.
+// waitUntilRedundant inspects the ledger at path again after each merge that may concern it, and when a disk returns. It is false if ctx ends, or no merge can release that ledger.
 func (a *abandonedLedgers) waitUntilRedundant(ctx context.Context, path string, archive mergeTarget) (lostLedger, bool) {
 	for {
-		inspected := archive.Current()
+		inspected, offlineDiskCount := archive.Current(), archive.countOfflineDisks()
 		commitCount, _ := merge.CountCommits(inspected.Table) // The ledger reports its own failure.
 		lost, isRedundant, err := a.inspectLedger(ctx, path, archive)
 		switch {
@@ -167,7 +190,7 @@ func (a *abandonedLedgers) waitUntilRedundant(ctx context.Context, path string, 
 			inspected = archive.Current()
 			isMerged, _ := lost.isMerged(inspected)
 			count, _ := merge.CountCommits(inspected.Table)
-			isChanged = isMerged && (!wasMerged || count != commitCount)
+			isChanged = isMerged && (!wasMerged || count != commitCount || archive.countOfflineDisks() != offlineDiskCount)
 		}
 	}
 }
@@ -189,5 +212,6 @@ func (a *abandonedLedgers) releaseLedger(path string, restorePins func(directory
 		a.logger.Error("cannot delete an abandoned ledger that is no longer needed; the next start tries again", "directory", path, "error", err)
 		return
 	}
+	a.retirements.Delete(path) // A later ledger may get this path.
 	a.logger.Info("deleted an abandoned ledger, since the archive has or has merged its changes", "directory", path)
 }

@@ -19,11 +19,19 @@ import (
 type mergeTarget struct {
 	*ledger.Ledger
 	// isStored reports whether this server has an intact copy of an object.
-	isStored func(content.Object) (bool, error)
+	isStored          func(content.Object) (bool, error)
+	countOfflineDisks func() int
+}
+
+// mayBeStored is isStored, but true for every object while a disk is offline.
+func (t mergeTarget) mayBeStored(object content.Object) (bool, error) {
+	wasOffline := t.countOfflineDisks() > 0
+	isStored, err := t.isStored(object)
+	return isStored || wasOffline || t.countOfflineDisks() > 0, err
 }
 
 func (s *Services) getMergeTarget() mergeTarget {
-	return mergeTarget{s.Ledger, s.Holdings.CheckOwnCopy}
+	return mergeTarget{s.Ledger, s.Holdings.CheckOwnCopy, s.Holdings.Disks().CountOffline}
 }
 
 // compareLedgers plans the merge of all of abandoned into archive.
@@ -37,7 +45,10 @@ func compareLedgers(abandoned []lostLedger, archive mergeTarget, choices merge.C
 	for _, lost := range abandoned {
 		history, hashes, err := listUnmergedHashes(lost.Current(), state, isCovered)
 		if history.MayBeHalfMerged = lost.mayBeHalfMerged; err == nil {
-			history.Skipped, err = merge.ListSkipped(history, kept, archive.isStored)
+			history.Skipped, err = merge.ListSkipped(history, kept, archive.mayBeStored)
+		}
+		if err == nil {
+			err = describeCoverage(&plan, lost.Current(), state)
 		}
 		if trees = append(trees, history.Tree); err != nil {
 			return plan, err
@@ -78,6 +89,21 @@ func compareLedgers(abandoned []lostLedger, archive mergeTarget, choices merge.C
 		plan.SavesPurged = plan.SavesPurged || (purgeEpoch != 0 && membership.GetGeneration(purgeEpoch) < membership.GetGeneration(plan.Epoch))
 	}
 	return plan, nil
+}
+
+// describeCoverage adds to plan the epochs of lost, and its announcement if other merges wait for that.
+func describeCoverage(plan *merge.Plan, lost, archive *ledger.State) error {
+	plan.CoveredEpochs = append(append(plan.CoveredEpochs, lost.Members.BaseEpochs...), lost.Header.Epoch)
+	history, _, err := listUnmergedHashes(lost, archive, nil)
+	if err != nil {
+		return err
+	}
+	epoch, retirementErr := merge.FindLastRetirement(history)
+	isAnnounced, err := merge.IsAnnounced(archive.Table, lost.HeaderHash)
+	if epoch != 0 && !isAnnounced {
+		plan.Announcements = append(plan.Announcements, merge.HashAnnouncement(lost.HeaderHash))
+	}
+	return errors.Join(retirementErr, err)
 }
 
 // isLedgerRedundant guards the deletion of abandoned. Either target has merged it, and has skipped no file that this server can supply,

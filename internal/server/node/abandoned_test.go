@@ -176,7 +176,7 @@ func TestMergeOfAnOlderHolderKeepsARetirement(t *testing.T) {
 
 // newMergeTarget is archive on a server that stores every object.
 func newMergeTarget(archive *ledger.Ledger) mergeTarget {
-	return mergeTarget{archive, func(content.Object) (bool, error) { return true, nil }}
+	return mergeTarget{archive, func(content.Object) (bool, error) { return true, nil }, func() int { return 0 }}
 }
 
 // The pin of the lost save had ended before its retirement.
@@ -218,10 +218,13 @@ func TestLedgerWithASkippedFileStaysOnItsHolder(t *testing.T) {
 	plan := planLedgers(t, archive, lost)
 	plan.FilePlan = plan.OmitObjects(func(content.Object) bool { return true })
 	recordMerge(archive, plan)
-	for _, isStored := range []bool{false, true} {
-		isRedundant, err := isLedgerRedundant(lostLedger{Ledger: lost.Ledger}, mergeTarget{archive.Ledger, func(content.Object) (bool, error) { return isStored, nil }})
-		if isRedundant == isStored || err != nil {
-			t.Errorf("isStored=%t: isLedgerRedundant = %t, %v", isStored, isRedundant, err)
+	for _, test := range []struct {
+		isStored, isRedundant bool
+		offlineDiskCount      int
+	}{{isRedundant: true}, {isStored: true}, {offlineDiskCount: 1}} {
+		target := mergeTarget{archive.Ledger, func(content.Object) (bool, error) { return test.isStored, nil }, func() int { return test.offlineDiskCount }}
+		if isRedundant, err := isLedgerRedundant(lostLedger{Ledger: lost.Ledger}, target); isRedundant != test.isRedundant || err != nil {
+			t.Errorf("test=%+v: isLedgerRedundant = %t, %v", test, isRedundant, err)
 		}
 	}
 }
