@@ -22,7 +22,7 @@ type MergeOptions struct {
 	FindLocalCopy func(id identity.Hash) string
 	// SkipMissing gives up the files of which every active server has answered that it has no intact copy.
 	SkipMissing bool
-	// IgnoreLaterHistories merges although another server reports a later lost retirement.
+	// IgnoreLaterHistories merges although another server reports a lost retirement, or does not answer.
 	IgnoreLaterHistories bool
 	// DryRun describes the merge, and changes nothing.
 	DryRun bool
