@@ -31,7 +31,7 @@ All 90,000 headers were equal. Both accepted the same 31,493 commits and refused
 | 7 of 12 operators killed right after a save | Repair began after 65 s, as with b6a80594 |
 | 57 MB on 5 servers, two of them sending at 5 Mbit/s | 12 to 56 s in 12 runs, against 11 to 73 s in 12 of b6a80594 |
 | The simulator's schedules and removed rules | Pass |
-| 13 scripts of earlier testers on commits, preconditions, rounds and uploads | Pass |
+| 18 scripts of earlier testers on commits, preconditions, rounds, purges and uploads | 17 pass. That of the [deleted directory](bugs/deleted-directory-miss-scans-history.md) still shows its bug, which is a known issue |
 
 **A cost.** 300 files of 10 KB, over an uplink of 1 Mbit/s to 28 servers, took 173 s and 21.7 MB, against 29 s and 3.6 MB. That is the [chosen trade-off](small-files-on-many-servers.md), and the command succeeded.
 
@@ -48,4 +48,4 @@ All 90,000 headers were equal. Both accepted the same 31,493 commits and refused
 
 - A staged change keeps waiting behind other commits only if the archive's count of staged operations has fallen. Publishers that stage faster than others commit could hide that. Read.
 - The writers of the main data directory share one descriptor for their syncs. If it were mounted anew while uploads never pause, they would sync the old volume. Read; further disks get a new backend.
-- Not run: more than 28 servers, a power loss during shared syncs, a real hanging disk, and large purges.
+- Not run: more than 28 servers, a power loss during shared syncs, and a real hanging disk.
