@@ -14,7 +14,7 @@ func TestDisksAreAddedLostAndDrainedWhileTheServerRuns(t *testing.T) {
 	m.runScript(`mirrormesh disk add tree --force || echo "code $?"`, "files that are not its own", "code 1")
 	m.runScript(`mirrormesh disk drain "$DATA" || echo "code $?"`, "add a disk first", "code 1")
 	m.runScript(`mirrormesh disk add a --force; mirrormesh disk add b/ --force`, "/b ", "online")
-	m.runScript(`mirrormesh disk drain "$DATA"; `+readFiles, "hold every intact block of the data directory")
+	m.runScript(`mirrormesh disk drain "$DATA"; `+readFiles, "The data directory has no intact object")
 	m.waitUntil(countFiles + `test "$(count "$DATA") $(count a b)" = "0 40" && test "$(count a)" -gt 0 && test "$(count b)" -gt 0`)
 	m.runScript(`mirrormesh disk remove a || echo "code $?"`, "to keep its files", "code 2")
 
