@@ -27,7 +27,7 @@ It lacks the site cache, the search, the dashboard, and Metalink on a gateway.
 | A view for single files too | Rejected. `Resolve` already returns the file and its mark together, and a gateway would need a second query |
 | The mark of a redirect in the query | Rejected: git derives URLs from the target, and requires its own query at the end |
 | The mirror marks every version that is no longer live | Rejected. It costs a lookup for each redirect, and marks correct answers for up to 3 s after each replacement |
-| The mark in the version tag | Chosen. A mirror of an earlier release answers 400 to it, so upgrade the stable address last |
+| The mark in the version tag | Chosen. As a suffix it got 400 from earlier mirrors, so it is [part of the digest](bugs/earlier-mirror-refused-unconfirmed-redirect.md) |
 | Refuse every unknown parameter | Rejected: git and link trackers add some. Only a misspelled `epoch` or `tag` is refused |
 | A server without a certificate polls its peers before each answer | Rejected: a cut-off server would delay every read by 1.5 s |
 

@@ -4,8 +4,8 @@
 
 **Cause.** Only the redirect had the mark, and its target names a version that a current mirror confirms.
 
-**Fix.** The version tag ends in `-unconfirmed`, and the mirror repeats the mark. A capped mirror does not redirect an unconfirmed path, and its 429 names the path on another holder.
+**Fix.** The version tag has the mark, and the mirror repeats the mark. A capped mirror does not redirect an unconfirmed path, and its 429 names the path on another holder.
 
 **Tests.** `TestEveryRouteGivesTheTrueAnswerOrAMarkOr503`, `TestNoRedirectOfAnUnconfirmedPathDropsTheMark`. Both scripts pass.
 
-**Cost.** A mirror of an earlier release answers 400 to that tag.
+**Cost.** A mirror of an earlier release answered 400 to the [first form of that tag](earlier-mirror-refused-unconfirmed-redirect.md).

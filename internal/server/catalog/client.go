@@ -88,7 +88,7 @@ func (c *Client) RefreshEpoch(ctx context.Context) (uint64, error) {
 }
 
 // ConfirmEpoch implements lookup.Catalog.
-func (c *Client) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+func (c *Client) ConfirmEpoch(ctx context.Context, _ uint64) (epoch uint64, isConfirmed bool, err error) {
 	// Selecting a known epoch asks a server only if the certificate has expired, as a read of a file does. That certificate covers any epoch that is loaded after it.
 	if known := c.client.Epoch().Number; known > 0 {
 		if _, err := c.client.SelectEpoch(ctx, known); err == nil {

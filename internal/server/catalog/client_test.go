@@ -37,7 +37,7 @@ func TestConfirmationDuringALookupUnmarksNoReplacedVersion(t *testing.T) {
 	oldEpoch := mesh.Publish(map[string][]byte{"file": []byte("old")})
 	catalog, server := openClientCatalog(t, mesh), mesh.Servers[0]
 	server.IsIsolated.Store(true)
-	if _, isConfirmed, err := catalog.ConfirmEpoch(t.Context()); isConfirmed || err != nil {
+	if _, isConfirmed, err := catalog.ConfirmEpoch(t.Context(), lookup.LatestEpoch); isConfirmed || err != nil {
 		t.Fatalf("isConfirmed=%t error=%v on an isolated server", isConfirmed, err)
 	}
 	var isReplaced atomic.Bool
@@ -45,7 +45,7 @@ func TestConfirmationDuringALookupUnmarksNoReplacedVersion(t *testing.T) {
 		if !isReplaced.Swap(true) {
 			mesh.Publish(map[string][]byte{"file": []byte("new")})
 			server.IsIsolated.Store(false)
-			_, _, _ = catalog.ConfirmEpoch(t.Context())
+			_, _, _ = catalog.ConfirmEpoch(t.Context(), lookup.LatestEpoch)
 		}
 		return body
 	}))

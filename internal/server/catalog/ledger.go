@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
@@ -55,6 +56,8 @@ type Ledger struct {
 
 	resolutions resolutionCache
 	purges      purgeSearch
+	// lastFreshEpoch is that of the last certificate. It outlasts the certificate, whose header may take longer to arrive.
+	lastFreshEpoch atomic.Uint64
 }
 
 func (l *Ledger) checkReady() error {
@@ -72,6 +75,11 @@ func (l *Ledger) Resolve(ctx context.Context, reference lookup.Reference) (looku
 		return lookup.File{}, err
 	}
 	freshEpoch, hasProof := l.findFreshEpoch(ctx)
+	if isLivePath(reference) {
+		if err := l.waitForHeader(ctx, freshEpoch); err != nil {
+			return lookup.File{}, err
+		}
+	}
 	result := l.resolveStored(reference)
 	isPinnedAhead := isPinnedAfter(reference, result.epoch)
 	if isPinnedAhead { // Its command may not have waited.
@@ -81,12 +89,6 @@ func (l *Ledger) Resolve(ctx context.Context, reference lookup.Reference) (looku
 	}
 	if isPinnedAhead || !hasProof || result.epoch < freshEpoch {
 		result = l.resolveNewest(ctx, reference, hasProof)
-	}
-	if isLivePath(reference) && result.epoch < freshEpoch && (result.err == nil || lookup.IsMiss(result.err)) {
-		if err := l.waitForLedger(ctx, freshEpoch); err != nil {
-			return lookup.File{}, err
-		}
-		result = l.resolveStored(reference)
 	}
 	switch {
 	case hasProof && result.epoch >= freshEpoch:
@@ -252,23 +254,22 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 }
 
 // ConfirmEpoch implements lookup.Catalog.
-func (l *Ledger) ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error) {
+func (l *Ledger) ConfirmEpoch(ctx context.Context, selectedEpoch uint64) (epoch uint64, isConfirmed bool, err error) {
 	if err := l.checkReady(); err != nil {
 		return 0, false, err
 	}
 	freshEpoch, hasProof := l.findFreshEpoch(ctx)
+	if selectedEpoch > l.getKnownEpoch() {
+		if err := l.waitForHeader(ctx, freshEpoch); err != nil {
+			return 0, false, err
+		}
+	}
 	newer := l.Catchup.NewerEpoch()
 	epoch = l.Ledger.Current().Header.Epoch
 	if newer != nil && (!hasProof || epoch < freshEpoch) {
 		epoch = max(epoch, newer.Epoch)
 	}
-	if epoch < freshEpoch {
-		if err := l.waitForLedger(ctx, freshEpoch); err != nil {
-			return 0, false, err
-		}
-		epoch = l.Ledger.Current().Header.Epoch
-	}
-	return epoch, hasProof, nil
+	return epoch, hasProof && epoch >= freshEpoch, nil
 }
 
 // List implements lookup.Catalog. Each batch uses the newest tree, which answers

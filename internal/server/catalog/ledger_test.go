@@ -195,8 +195,51 @@ func TestServerBehindItsCertificateMarksPastEpochsAndAnswersNoLivePath(t *testin
 				t.Errorf("Resolve(%q) = %v, expected ErrBehind", path, err)
 			}
 		}
-		if _, _, err := catalog.ConfirmEpoch(t.Context()); !errors.Is(err, catchup.ErrBehind) {
+		if _, _, err := catalog.ConfirmEpoch(t.Context(), lookup.LatestEpoch); !errors.Is(err, catchup.ErrBehind) {
 			t.Errorf("ConfirmEpoch = %v, expected ErrBehind", err)
+		}
+	})
+}
+
+func TestServerRemembersALaterEpochAfterItsCertificateHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog, store, peers := newTestCatalog(t)
+		store.Publish(map[string][]byte{"f": []byte("old")})
+		peers.missingEpochCount = 1
+		_, _ = catalog.Resolve(t.Context(), byPath("f", 1)) // It receives the certificate.
+		peers.isIsolated = true
+		if file, err := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch)); !errors.Is(err, catchup.ErrBehind) {
+			t.Errorf("Resolve of a live path = %+v, %v; expected ErrBehind", file, err)
+		}
+		if _, _, err := catalog.ConfirmEpoch(t.Context(), lookup.LatestEpoch); !errors.Is(err, catchup.ErrBehind) {
+			t.Errorf("ConfirmEpoch = %v, expected ErrBehind", err)
+		}
+		startedAt := time.Now()
+		if file, err := catalog.Resolve(t.Context(), byPath("f", 1)); err != nil || !file.IsUnconfirmed || time.Since(startedAt) > 0 {
+			t.Errorf("Resolve in epoch=1 = %+v, %v after %v; expected IsUnconfirmed without a delay", file, err, time.Since(startedAt))
+		}
+		store.Publish(map[string][]byte{"f": []byte("new")})
+		if file, err := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch)); err != nil || file.AddedEpoch != 2 || !file.IsUnconfirmed {
+			t.Errorf("Resolve after the import = %+v, %v; expected epoch=2 and IsUnconfirmed", file, err)
+		}
+	})
+}
+
+func TestLivePathIsAnsweredFromAHeaderThatArrivesLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog, store, peers := newTestCatalog(t)
+		source := ledgertest.Open(t, membershiptest.New(1, 1))
+		store.Publish(map[string][]byte{"f": []byte("old")})
+		source.Publish(map[string][]byte{"f": []byte("old")})
+		source.Publish(map[string][]byte{"f": []byte("new")})
+		arrivalTime := time.Now().Add(2 * headerTimeout)
+		peers.missingEpochCount, peers.onRefresh = 1, func() {
+			if time.Now().After(arrivalTime) {
+				peers.newer = &catchup.NewerEpoch{Epoch: 2, Tree: source.Current().Tree}
+			}
+		}
+		if file, err := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch)); err != nil || file.AddedEpoch != 2 || file.IsUnconfirmed {
+			t.Errorf("Resolve = %+v, %v; expected the confirmed version of epoch=2", file, err)
 		}
 	})
 }

@@ -20,6 +20,9 @@ const importTimeout = 5 * time.Second
 // headerTimeout is how long a lookup waits for the header of an epoch that is known to exist.
 const headerTimeout = 1500 * time.Millisecond
 
+// headerPollInterval separates the polls of a lookup that still lacks that header.
+const headerPollInterval = 250 * time.Millisecond
+
 // maxSearchedVersionCount bounds the work for a hash at a path that a peer names without an epoch.
 const maxSearchedVersionCount = 64
 
@@ -31,25 +34,57 @@ type resolution struct {
 }
 
 // findFreshEpoch is [Freshness.FindFreshEpoch]. A ledger on a full disk retries only its next epoch, so
-// a server that knows no header as late as the result asks its peers for one.
+// a server that knows no header as late as the result asks its peers for one. Without a proof, epoch is that of the last one.
 func (l *Ledger) findFreshEpoch(ctx context.Context) (epoch uint64, hasProof bool) {
-	epoch, hasProof = l.Freshness.FindFreshEpoch(ctx)
-	if newer := l.Catchup.NewerEpoch(); epoch > l.Ledger.Current().Header.Epoch && (newer == nil || newer.Epoch < epoch) {
-		ctx, cancel := context.WithTimeout(ctx, headerTimeout)
-		defer cancel()
-		_, _ = l.Catchup.FindNewestEpoch(ctx) // The caller compares the epochs.
+	if epoch, hasProof = l.Freshness.FindFreshEpoch(ctx); !hasProof {
+		return l.lastFreshEpoch.Load(), false
 	}
-	return epoch, hasProof
+	if l.lastFreshEpoch.Load() != epoch { // A store for each read would contend.
+		l.lastFreshEpoch.Store(epoch)
+	}
+	if l.getKnownEpoch() < epoch {
+		l.pollPeers(ctx)
+	}
+	return epoch, true
 }
 
-// waitForLedger returns catchup.ErrBehind unless the ledger reaches epoch within importTimeout.
-func (l *Ledger) waitForLedger(ctx context.Context, epoch uint64) error {
+// getKnownEpoch returns the newest epoch whose header the server has.
+func (l *Ledger) getKnownEpoch() uint64 {
+	if newer := l.Catchup.NewerEpoch(); newer != nil {
+		return max(newer.Epoch, l.Ledger.Current().Header.Epoch)
+	}
+	return l.Ledger.Current().Header.Epoch
+}
+
+func (l *Ledger) pollPeers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, headerTimeout)
+	defer cancel()
+	_, _ = l.Catchup.FindNewestEpoch(ctx) // The caller compares the epochs.
+}
+
+// waitForHeader returns catchup.ErrBehind unless the header of epoch, or a later one, is known within importTimeout.
+func (l *Ledger) waitForHeader(ctx context.Context, epoch uint64) error {
+	if l.getKnownEpoch() >= epoch {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, importTimeout)
 	defer cancel()
-	if l.Ledger.WaitForEpoch(ctx, epoch) != nil {
-		return fmt.Errorf("epoch=%d: %w", epoch, catchup.ErrBehind)
+	for l.getKnownEpoch() < epoch {
+		if ctx.Err() != nil {
+			return fmt.Errorf("epoch=%d: %w", epoch, catchup.ErrBehind)
+		}
+		if !l.waitForLedger(ctx, epoch, headerPollInterval) {
+			l.pollPeers(ctx)
+		}
 	}
 	return nil
+}
+
+// waitForLedger reports whether the ledger reaches epoch within timeout.
+func (l *Ledger) waitForLedger(ctx context.Context, epoch uint64, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return l.Ledger.WaitForEpoch(ctx, epoch) == nil
 }
 
 // isUnproven reports whether err is that of a lookup that a newer epoch's tree has not answered.
@@ -75,7 +110,7 @@ func (l *Ledger) resolveNewest(ctx context.Context, reference lookup.Reference, 
 		return result
 	case mayUseLocal && errors.Is(result.err, catchup.ErrNoPage) && l.Ledger.Current().Header.Epoch < newer.Epoch:
 		return local // The server has been cut off since it saw the certificate, and reads need no quorum.
-	case l.waitForLedger(ctx, newer.Epoch) != nil:
+	case !l.waitForLedger(ctx, newer.Epoch, importTimeout):
 		return result
 	}
 	return l.resolveStored(reference)
@@ -148,7 +183,14 @@ func (l *Ledger) listChildren(query lookup.ListQuery) ([]manifest.Child, error) 
 		if err := checkNewerEpoch(l.Ledger.Current(), newer, query.Epoch); err != nil {
 			return nil, err
 		}
-		children, err := listBatch(newer.Tree, manifest.FindRetiredPathInTree, query)
+		tree, hasEpoch := newer.Tree, query.Epoch <= l.Ledger.Current().Header.Epoch
+		if hasEpoch { // The caller can list the ledger instead, and holds the slot of a queue meanwhile.
+			tree = newer.FailFastTree
+		}
+		children, err := listBatch(tree, manifest.FindRetiredPathInTree, query)
+		if hasEpoch && errors.Is(err, catchup.ErrNoPage) {
+			err = fmt.Errorf("%w: %w", lookup.ErrUnknownRetirements, err)
+		}
 		if err == nil || l.Ledger.Current().Header.Epoch < minEpoch {
 			return children, err
 		}

@@ -288,7 +288,7 @@ func TestUnprovenFileIsMarkedUntilAReconnectedServerFetchesItsPage(t *testing.T)
 func (s laggingServer) waitForConfirmation(t *testing.T) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
-		if _, isConfirmed, _ := s.ConfirmEpoch(t.Context()); isConfirmed {
+		if _, isConfirmed, _ := s.ConfirmEpoch(t.Context(), lookup.LatestEpoch); isConfirmed {
 			return
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // NewLedgerTagFinder finds tags in a server's own ledger.
 func NewLedgerTagFinder(l *Ledger) lookup.TagFinder {
 	return func(ctx context.Context, path, name string) (uint64, error) {
-		confirmedEpoch, isConfirmed, err := l.ConfirmEpoch(ctx)
+		confirmedEpoch, isConfirmed, err := l.ConfirmEpoch(ctx, 0) // A tag names a past epoch, so one that the ledger has needs no later one.
 		if err != nil {
 			return 0, err
 		}

@@ -102,7 +102,7 @@ func (s *Site) Run(ctx context.Context) error {
 	defer running.Wait()
 	if s.config.IsStableAddress {
 		running.Go(func() { // After a failure, the first search does this.
-			if epoch, _, err := s.config.Catalog.ConfirmEpoch(ctx); err == nil {
+			if epoch, _, err := s.config.Catalog.ConfirmEpoch(ctx, lookup.LatestEpoch); err == nil {
 				if snapshot, err := s.index.WaitForEpoch(ctx, epoch); err == nil {
 					s.index.WaitForDocuments(ctx, snapshot)
 				}

@@ -17,7 +17,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/catalog"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/datasets"
@@ -56,6 +58,8 @@ type serverState struct {
 	isStale, hasCertificate bool
 	// readsNewerEpoch means that peers supply the pages that the ledger lacks.
 	readsNewerEpoch bool
+	// lacksPages means that the server has the newest header, and that no peer supplies its pages.
+	lacksPages bool
 }
 
 var (
@@ -64,6 +68,7 @@ var (
 	cutOff   = serverState{name: "cut off", isStale: true}
 	fullDisk = serverState{name: "with a full disk", isStale: true, hasCertificate: true, readsNewerEpoch: true}
 	behind   = serverState{name: "behind", isStale: true, hasCertificate: true}
+	slowLink = serverState{name: "without pages", isStale: true, hasCertificate: true, lacksPages: true}
 )
 
 // archive has every fileState. Epoch 1 has the originals, and the root's tag "v1+a" names it.
@@ -104,17 +109,25 @@ func (*archive) CaughtUp() <-chan struct{} {
 	return ready
 }
 
+type unreachablePages struct{}
+
+func (unreachablePages) Page(signing.Hash) (*manifest.Page, error) { return nil, catchup.ErrNoPage }
+
 func (a *archive) NewerEpoch() *catchup.NewerEpoch {
-	if !a.state.readsNewerEpoch {
+	if !a.state.readsNewerEpoch && !a.state.lacksPages {
 		return nil
 	}
 	newest := a.Source.Current()
+	tree := newest.Tree
+	if a.state.lacksPages {
+		tree.Source = unreachablePages{}
+	}
 	locate := func(_ context.Context, digest protocol.Digest, isValid func(string) bool) {
 		if record, exists, _ := a.Source.LookupHash(digest.Hash, digest.IsSHA256); exists {
 			isValid(record.Path)
 		}
 	}
-	return &catchup.NewerEpoch{Epoch: newest.Header.Epoch, Tree: newest.Tree, FailFastTree: newest.Tree, Locate: locate}
+	return &catchup.NewerEpoch{Epoch: newest.Header.Epoch, Tree: tree, FailFastTree: tree, Locate: locate}
 }
 
 func (a *archive) FindNewestEpoch(context.Context) (uint64, error) {

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/gatewaytest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
@@ -169,7 +171,7 @@ func checkAnswer(state serverState, actual answer, expected outcome, isLivePath,
 func TestEveryRouteGivesTheTrueAnswerOrAMarkOr503(t *testing.T) {
 	t.Parallel()
 	for _, role := range []string{"mirror", "gateway", "address"} {
-		for _, state := range []serverState{current, noQuorum, cutOff, fullDisk, behind} {
+		for _, state := range []serverState{current, noQuorum, cutOff, fullDisk, behind, slowLink} {
 			if role != "mirror" && state.isStale && state.hasCertificate {
 				continue // They have no ledger.
 			}
@@ -245,6 +247,36 @@ func TestRedirectToAMirrorThatLacksItsEpochEndsInNoMiss(t *testing.T) {
 		if actual := fetchAnswer(t, address, target); actual.status != http.StatusServiceUnavailable {
 			t.Errorf("GET %s = %+v, expected 503", target, actual)
 		}
+	}
+}
+
+func TestMirrorThatIsBehindServesTheEpochsThatItHas(t *testing.T) {
+	t.Parallel()
+	for _, state := range []serverState{behind, slowLink} {
+		mirror := newArchive(t, state).startMirror(t)
+		for target, expectedText := range map[string]string{
+			"/epochs/1/zip/live": live.getOriginal(), "/epochs/1/files/live/": `href="file"`, "/epochs/1/files?list-type=2&prefix=live/": "/file<",
+			"/files/live/file?tag=v1+a": live.getOriginal(),
+		} {
+			if actual := fetchAnswer(t, mirror, target); !expectText(expectedText).matches(actual) || !actual.isMarked {
+				t.Errorf("%s: GET %s = %+v, expected a marked response with %q", state.name, target, actual, expectedText)
+			}
+		}
+	}
+}
+
+// A mirror of an earlier release accepts only this form, and ignores a tag whose digest is not that of the path.
+func TestUnconfirmedRedirectHasTheTagOfAnotherPath(t *testing.T) {
+	t.Parallel()
+	address := newArchive(t, noQuorum).startAddress(t, newArchive(t, current).startMirror(t))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address.URL+"/files/live/file", nil)
+	require.NoError(t, err)
+	response, err := address.Transport.RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	location, expected := response.Header.Get("Location"), regexp.MustCompile(formatTarget("/version/BLAKE3-1-[0-9a-f]{16}/files/live/file$", live))
+	if !expected.MatchString(location) || strings.Contains(location, formatTarget("PATHDIGEST", live)) {
+		t.Errorf("location=%q, expected %s with another digest than the path's", location, expected)
 	}
 }
 

@@ -99,7 +99,7 @@ func (c *Catalog) RefreshEpoch(context.Context) (uint64, error) {
 }
 
 // ConfirmEpoch implements [lookup.Replica].
-func (c *Catalog) ConfirmEpoch(ctx context.Context) (uint64, bool, error) {
+func (c *Catalog) ConfirmEpoch(ctx context.Context, _ uint64) (uint64, bool, error) {
 	if c.OnConfirm != nil {
 		c.OnConfirm()
 	}

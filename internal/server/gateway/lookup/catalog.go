@@ -22,6 +22,8 @@ var (
 	ErrRetired = errors.New("retired")
 	// ErrIsDirectory is wrapped by a Catalog's error for a path that has files below it.
 	ErrIsDirectory = errors.New("is a directory")
+	// ErrUnknownRetirements is wrapped by the error of a List that would succeed without MinManifestEpoch.
+	ErrUnknownRetirements = errors.New("the retirements of later epochs are unknown")
 )
 
 // IsMiss reports whether err says that a reference names no readable file.
@@ -120,7 +122,8 @@ type Catalog interface {
 	// RefreshEpoch asks other servers, and returns the newest epoch that they prove.
 	RefreshEpoch(ctx context.Context) (uint64, error)
 	// ConfirmEpoch returns the epoch in which to answer now. isConfirmed is set if a freshness certificate covers it.
-	ConfirmEpoch(ctx context.Context) (epoch uint64, isConfirmed bool, err error)
+	// It waits for an epoch that is known to exist, unless it has selectedEpoch, which may be LatestEpoch.
+	ConfirmEpoch(ctx context.Context, selectedEpoch uint64) (epoch uint64, isConfirmed bool, err error)
 	// List visits entries in byte order until visit returns an error. An unknown directory has none.
 	// A directory that has only retired files is ErrRetired, unless query.AfterName is set.
 	List(ctx context.Context, query ListQuery, visit func(ListEntry) error) error

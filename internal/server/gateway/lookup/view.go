@@ -15,7 +15,7 @@ type View struct {
 
 // OpenView selects epoch, which may be LatestEpoch. Unless the result IsConfirmed, the response must be marked, also for a past epoch.
 func OpenView(ctx context.Context, catalog Catalog, epoch uint64) (View, error) {
-	newestEpoch, isConfirmed, err := catalog.ConfirmEpoch(ctx)
+	newestEpoch, isConfirmed, err := catalog.ConfirmEpoch(ctx, epoch)
 	if err != nil {
 		return View{}, err
 	}

@@ -85,7 +85,7 @@ func (h *Files) findDate(ctx context.Context, file lookup.File, kind lookup.Refe
 
 // mayHaveOtherVersions reports whether the path of file may have a later version, or one that a recovery has lost.
 func (h *Files) mayHaveOtherVersions(r *Request, file lookup.File) bool {
-	epoch, isConfirmed, err := h.Catalog.ConfirmEpoch(r.Context)
+	epoch, isConfirmed, err := h.Catalog.ConfirmEpoch(r.Context, file.AddedEpoch)
 	if err != nil || !isConfirmed || membership.GetGeneration(epoch) > 0 {
 		return true
 	}

@@ -32,7 +32,7 @@ func FuzzPathAndEpochQuery(f *testing.F) {
 }
 
 func FuzzVersionTag(f *testing.F) {
-	f.Add(formatVersionTag(lookup.File{Path: "f", AddedEpoch: 1}))
+	f.Add(formatVersionTag(lookup.File{Path: "f", AddedEpoch: 1}, false))
 	f.Fuzz(func(t *testing.T, text string) {
 		expected, err := parseVersionTag(text)
 		if err != nil {

@@ -65,8 +65,11 @@ func (h *Files) ServePath(r *Request, path string, epoch uint64) error {
 	if epoch == lookup.LatestEpoch {
 		r.livePath = path
 	}
-	if r.version != nil && r.version.pathDigest == computePathDigest(path) {
-		return h.serveTaggedVersion(r, reference)
+	for _, isUnconfirmed := range []bool{false, true} {
+		if r.version != nil && r.version.pathDigest == computePathDigest(path, isUnconfirmed) {
+			r.AddConfirmation(!isUnconfirmed)
+			return h.serveTaggedVersion(r, reference)
+		}
 	}
 	return h.ServeReference(r, reference)
 }

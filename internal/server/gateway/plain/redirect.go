@@ -38,24 +38,24 @@ type versionTag struct {
 	id         content.ID
 	addedEpoch uint64
 	pathDigest string
-	// isUnconfirmed makes the mirror repeat the mark of the redirect, which a client that follows it does not see.
-	isUnconfirmed bool
 }
 
-const unconfirmedSuffix = "-unconfirmed"
-
-func computePathDigest(path string) string {
+// computePathDigest returns another digest if isUnconfirmed. The mirror then repeats the mark of the redirect, which a client that follows
+// it does not see. A mirror of an earlier release takes that tag for another path's, and answers from its own epoch with its own mark.
+func computePathDigest(path string, isUnconfirmed bool) string {
 	digest := sha256.Sum256([]byte(path))
+	if isUnconfirmed {
+		return hex.EncodeToString(digest[8:16])
+	}
 	return hex.EncodeToString(digest[:8])
 }
 
-func formatVersionTag(file lookup.File) string {
-	return fmt.Sprintf("%s-%d-%s", file.Object.ID, file.AddedEpoch, computePathDigest(file.Path))
+func formatVersionTag(file lookup.File, isUnconfirmed bool) string {
+	return fmt.Sprintf("%s-%d-%s", file.Object.ID, file.AddedEpoch, computePathDigest(file.Path, isUnconfirmed))
 }
 
 func parseVersionTag(text string) (*versionTag, error) {
-	fields, isUnconfirmed := strings.CutSuffix(text, unconfirmedSuffix)
-	hashText, rest, _ := strings.Cut(fields, "-")
+	hashText, rest, _ := strings.Cut(text, "-")
 	epochText, pathDigest, _ := strings.Cut(rest, "-")
 	id, hashErr := signing.ParseHash(hashText)
 	epoch, epochErr := lookup.ParseEpoch(epochText)
@@ -63,7 +63,7 @@ func parseVersionTag(text string) (*versionTag, error) {
 	if hashErr != nil || epochErr != nil || digestErr != nil || len(digest) != 8 {
 		return nil, httpserver.NewStatusError(http.StatusBadRequest, "version=%.120q must be a BLAKE3 hash, an epoch and 16 hex digits, joined by hyphens", text)
 	}
-	return &versionTag{id, epoch, hex.EncodeToString(digest), isUnconfirmed}, nil
+	return &versionTag{id, epoch, hex.EncodeToString(digest)}, nil
 }
 
 // shouldRedirect is false for S3 clients, which do not follow redirects.
@@ -80,10 +80,7 @@ func (h *Files) redirectToMirror(r *Request, file lookup.File, described *repres
 		return err
 	}
 	if !r.isByHash {
-		location += VersionRoute + formatVersionTag(file)
-		if r.isUnconfirmed && !r.isPinned {
-			location += unconfirmedSuffix
-		}
+		location += VersionRoute + formatVersionTag(file, r.isUnconfirmed && !r.isPinned)
 	}
 	location += httpwire.EscapePath(r.Path)
 	if r.RawQuery != "" {
@@ -113,7 +110,6 @@ func writeS3Redirect(r *Request, location, endpointURL string) error {
 // serveTaggedVersion serves r.version, which the stable address selected for reference. If it took that version for the
 // live one, and the path has another now, the reader must retry. Serving that one could splice a resumed download.
 func (h *Files) serveTaggedVersion(r *Request, reference lookup.Reference) error {
-	r.AddConfirmation(!r.version.isUnconfirmed)
 	file, readError := h.Catalog.Resolve(r.Context, lookup.Reference{Path: reference.Path, Epoch: r.version.addedEpoch})
 	switch {
 	case readError == nil && file.Object.ID == r.version.id:

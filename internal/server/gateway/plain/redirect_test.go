@@ -114,7 +114,7 @@ func TestURLsDerivedFromARedirectNameTheirOwnFiles(t *testing.T) {
 
 func TestMalformedVersionIsRefused(t *testing.T) {
 	server := gatewaytest.StartServer(t, gatewaytest.NewCatalog())
-	tag := plain.FormatVersionTag(lookup.File{Path: "f", AddedEpoch: 1})
+	tag := plain.FormatVersionTag(lookup.File{Path: "f", AddedEpoch: 1}, false)
 	for _, malformed := range []string{"", tag[1:], tag + "00", strings.Replace(tag, "-1-", "-x-", 1)} {
 		server.ExpectStatus(plain.VersionRoute+malformed+"/files/f", http.StatusBadRequest)
 	}

@@ -2,6 +2,7 @@ package plain
 
 import (
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -79,13 +80,19 @@ func (r *Request) AddConfirmation(isConfirmed bool) {
 }
 
 // RunInView calls serve with the view of epoch. It marks the response, and converts a miss, unless that view is confirmed.
+// If the catalog cannot read the retirements since epoch, it calls serve again with an unconfirmed view.
 func (r *Request) RunInView(catalog lookup.Catalog, epoch uint64, serve func(lookup.View) error) error {
 	view, err := lookup.OpenView(r.Context, catalog, epoch)
 	if err != nil {
 		return err
 	}
 	r.AddConfirmation(view.IsConfirmed)
-	return view.ConvertMiss(serve(view))
+	if err = serve(view); errors.Is(err, lookup.ErrUnknownRetirements) { // A response that has begun returns no error.
+		view.IsConfirmed = false
+		r.AddConfirmation(false)
+		err = serve(view)
+	}
+	return view.ConvertMiss(err)
 }
 
 // FormatEpochQuery returns the request's own ?epoch=N, or nothing.

@@ -55,7 +55,7 @@ func checkResume(r *Request, catalog lookup.Catalog, file lookup.File, date vers
 func redirectToEpoch(r *Request, file lookup.File) {
 	root := strings.Repeat("../", strings.Count(r.Path, "/")-1)
 	if r.isUnconfirmed { // The server may have a certificate again when wget returns.
-		root += VersionRoute[1:] + formatVersionTag(file) + unconfirmedSuffix + "/"
+		root += VersionRoute[1:] + formatVersionTag(file, true) + "/"
 	}
 	writeRedirect(r, fmt.Sprintf("%sepochs/%d/files/%s", root, file.AddedEpoch, httpwire.EscapePath(file.Path)))
 }
