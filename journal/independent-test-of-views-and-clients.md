@@ -16,7 +16,7 @@ All three are fixed, and no other tester has read those fixes.
 |---|---|
 | Recorded load before these fixes: 7 servers, 17 kills, pauses, partitions, full disks and restarts | No rule violated in 92,294 HTTP requests, 3,257 commands and 6,461 operations on mounts |
 | The same after them: 6 servers, up to 3 faults at once, with wiped and restored disks | None in 79,921, 3,225 and 6,016 |
-| The same with 2 of 5 servers at b6a80594 | 60,848 requests violated one rule: a ZIP's bytes differ between the releases, as intended |
+| The same with 2 of 5 servers at b6a80594 | 60,848 requests violated one rule: a ZIP's bytes differ between the releases, as intended. Its members were the same |
 | 23 requests on a mirror, a gateway and the stable address: healthy, without a quorum, without servers | None fails that b6a80594 answered, with one release throughout |
 | A connected mirror with a full disk, beside 125 publishes | No failed or marked answer in about 3,800 reads |
 | `get -r` directly and behind a site cache, during a restart of all, a pause of all, a retirement and a lost quorum | The same outcomes |
@@ -29,7 +29,7 @@ All three are fixed, and no other tester has read those fixes.
 | The three of the catalog that asserted a marked live path | They assert the new rule, and keep the mark for a numbered epoch. They did not notice that a numbered listing waited |
 | `TestEarlierRetirementWithdrawsNoRepublishedFile`, `TestSnapshotShowsTheNearestTag` | As strict: only their set-up has changed |
 | `TestReadsWithoutACertificateSendNoMoreThanInAHealthyMesh` | Weaker by at most 8 requests, for a new client without a certificate. That is the search, which the fix requires. The warm cases are unchanged |
-| The GET cases of `TestHalfClosedClientNeverGetsTheEmptyAnswerOfACanceledHandler` | Stricter: the replacement requires the whole response. The remaining POST case fails without the guard. If the handler is canceled, the replacement hangs until the package's timeout instead of failing |
+| The GET cases of `TestHalfClosedClientNeverGetsTheEmptyAnswerOfACanceledHandler` | Stricter: the replacement requires the whole response. The remaining POST case fails without the guard. The replacement hung if the handler was canceled, and now fails |
 | The limit on a README's lists, in `test/mesh/limits_test.go` | As strict: each of the two terms has a case at the limit and one past it. Read, not run |
 
 ## Leads

@@ -90,7 +90,11 @@ func TestHalfClosedClientGetsResponsesThatBeginLate(t *testing.T) {
 				for range 2 {
 					_, err := client.Reader.Peek(1) // It returns after the server has noticed the FIN.
 					require.NoError(t, err)
-					proceed <- struct{}{}
+					select {
+					case proceed <- struct{}{}:
+					case <-time.After(requestTimeout):
+						t.Fatal("the handler has been canceled")
+					}
 					response, err := http.ReadResponse(responses, nil)
 					require.NoError(t, err)
 					if actual, err := io.ReadAll(response.Body); errors.Join(err, response.Body.Close()) != nil || response.StatusCode != http.StatusOK || string(actual) != "late" {
