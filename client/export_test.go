@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/admin"
@@ -14,9 +15,12 @@ import (
 )
 
 // DisableReadHedging keeps a read that a busy machine delays from asking for further mirrors. Call it before the first read.
-func (c *Client) DisableReadHedging() {
+func (c *Client) DisableReadHedging() { c.DisableReadHedgingWithDialer(nil) }
+
+// DisableReadHedgingWithDialer is DisableReadHedging for a client whose [Options.DialContext] is dial.
+func (c *Client) DisableReadHedgingWithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
 	c.session.Downloader.Close()
-	c.session.Downloader = download.New(download.Options{OnWrongBytes: c.session.HandleWrongBytes, HedgeDelay: time.Minute})
+	c.session.Downloader = download.New(download.Options{DialContext: dial, OnWrongBytes: c.session.HandleWrongBytes, HedgeDelay: time.Minute})
 	c.session.Servers.Downloader = c.session.Downloader
 	c.session.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) { scheduler.SetSeeds(c.session.Servers.Seeds) })
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -69,19 +70,21 @@ func (c *slowChangeConnection) Write(data []byte) (int, error) {
 
 func TestTimeoutStartsWhenTheChangeHasBeenSent(t *testing.T) {
 	t.Parallel()
-	mesh, _, _ := startWritableMesh(t, certifyChange)
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
+	synctest.Test(t, func(t *testing.T) {
+		mesh, _, _ := makeMeshWritable(t, apitest.StartInMemory(t, 4), certifyChange)
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := mesh.Network.DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return &slowChangeConnection{Conn: connection}, nil
 		}
-		return &slowChangeConnection{Conn: connection}, nil
-	}
-	publisher := openReader(t, mesh, client.Options{DialContext: dial}).NewPublisher(mesh.Source.Archive.PublisherKey)
-	publisher.Timeout = 19 * time.Second // Sending takes more than 20 s.
-	if _, err := publisher.Publish(t.Context(), generateLargeChange(), client.PublishOptions{}); err != nil {
-		t.Error(err)
-	}
+		publisher := openReader(t, mesh, client.Options{DialContext: dial}).NewPublisher(mesh.Source.Archive.PublisherKey)
+		publisher.Timeout = 19 * time.Second // Sending takes more than 20 s.
+		if _, err := publisher.Publish(t.Context(), generateLargeChange(), client.PublishOptions{}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestUnchangedFileIsUploadedUnlessTwoOperatorsHaveIt(t *testing.T) {

@@ -21,6 +21,9 @@ import (
 
 func openReader(t testing.TB, mesh *apitest.Mesh, options client.Options) *client.Client {
 	t.Helper()
+	if mesh.Network != nil && options.DialContext == nil {
+		options.DialContext = mesh.Network.DialContext
+	}
 	reader, err := client.Open(mesh.ArchiveFile, options)
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -85,21 +86,22 @@ func TestRetiredFileIsReportedWhileAHolderIsPaused(t *testing.T) {
 
 func TestReadsInALargeMesh(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 40)
-	mesh.Publish(map[string][]byte{"file": []byte("data")})
-	limitClaims(mesh, 7)
-	holder := mesh.Servers[39]
-	setOtherFaults := func(fault apitest.Fault) {
-		for _, server := range mesh.Servers[:39] {
-			server.SetFault(fault)
-		}
+	runInVirtualTime := func(name string, run func(*testing.T, *apitest.Mesh)) {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				mesh := apitest.StartInMemory(t, 40)
+				mesh.Publish(map[string][]byte{"file": []byte("data")})
+				limitClaims(mesh, 7)
+				run(t, mesh)
+			})
+		})
 	}
-	t.Run("find the only server that has the file", func(t *testing.T) {
-		setOtherFaults(denyObjects(new(atomic.Int64)))
+	runInVirtualTime("find the only server that has the file", func(t *testing.T, mesh *apitest.Mesh) {
+		setFaults(mesh.Servers[:39], denyObjects(new(atomic.Int64)))
 		checkReadBeforeStallTimeout(t, openReader(t, mesh, client.Options{}), "file", []byte("data"))
 	})
-	t.Run("find the only server that answers", func(t *testing.T) {
-		setOtherFaults(pauseRequest)
+	runInVirtualTime("find the only server that answers", func(t *testing.T, mesh *apitest.Mesh) {
+		setFaults(mesh.Servers[:39], pauseRequest)
 		reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
 		ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
 		defer cancel()
@@ -108,10 +110,10 @@ func TestReadsInALargeMesh(t *testing.T) {
 		}
 		checkReadBeforeStallTimeout(t, reader, "file", []byte("data"))
 	})
-	t.Run("ask each server once for a popular lost file", func(t *testing.T) {
+	runInVirtualTime("ask each server once for a popular lost file", func(t *testing.T, mesh *apitest.Mesh) {
 		var requestCount atomic.Int64
-		setOtherFaults(denyObjects(new(atomic.Int64)))
-		holder.SetFault(denyObjects(&requestCount))
+		setFaults(mesh.Servers[:39], denyObjects(new(atomic.Int64)))
+		mesh.Servers[39].SetFault(denyObjects(&requestCount))
 		reader, startTime := openReader(t, mesh, client.Options{}), time.Now()
 		var reads sync.WaitGroup
 		for range 20 {
@@ -126,10 +128,8 @@ func TestReadsInALargeMesh(t *testing.T) {
 			t.Errorf("an unlisted server received requestCount=%d, expected from 1 to %d", actual, limit)
 		}
 	})
-	t.Run("find the only server that does not drop connections", func(t *testing.T) {
-		holder.SetFault(nil)
-		// The listeners stay open, because another test process could take the port of a closed one.
-		setOtherFaults(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
+	runInVirtualTime("find the only server that does not drop connections", func(t *testing.T, mesh *apitest.Mesh) {
+		setFaults(mesh.Servers[:39], func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
 		for range 10 {
 			checkReadBeforeStallTimeout(t, openReader(t, mesh, client.Options{}), "file", []byte("data"))
 		}

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -45,18 +45,23 @@ func newCache(t *testing.T, reader *client.Client, directory string) *client.Cac
 }
 
 func startSite(t *testing.T, directory string) *testSite {
-	s := &testSite{Mesh: apitest.Start(t, 2), t: t, directory: directory, files: generateFiles("tree", 300)}
+	return startSiteOfMesh(t, apitest.Start(t, 2), directory)
+}
+
+func startSiteOfMesh(t *testing.T, mesh *apitest.Mesh, directory string) *testSite {
+	s := &testSite{Mesh: mesh, t: t, directory: directory, files: generateFiles("tree", 300)}
 	s.files["large"], s.files["medium"] = generateBytes(5<<20+17), generateBytes(300_001)
 	s.Publish(s.files)
 	s.cache = newCache(t, openReader(t, s.Mesh, client.Options{}), directory)
 	honest := client.NewSiteHandler(s.cache)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := mesh.Network.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if fault := s.fault.Load(); fault != nil {
 			(*fault)(writer, request, honest)
 		} else {
 			honest.ServeHTTP(writer, request)
 		}
 	}))
+	server.Start()
 	t.Cleanup(server.Close)
 	s.url = server.URL
 	return s
@@ -72,7 +77,7 @@ func (s *testSite) openJob(mayUseMirrors bool) *client.Client {
 			if "http://"+address != s.url {
 				s.t.Errorf("the job has dialed address=%s, expected only the site cache", address)
 			}
-			return new(net.Dialer).DialContext(ctx, network, address)
+			return s.Network.DialContext(ctx, network, address)
 		}
 	}
 	return openReader(s.t, s.Mesh, options)
@@ -112,34 +117,38 @@ func (s *testSite) checkRange(job *client.Client, path string, offset, length in
 
 func TestJobsReadEachByteFromTheMirrorsOnce(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, t.TempDir())
-	runJobs := func(run func(*client.Client), expectedBytes int64) {
-		var jobs sync.WaitGroup
-		for range 10 {
-			job := s.openJob(false)
-			jobs.Go(func() { run(job) })
+	synctest.Test(t, func(t *testing.T) {
+		s := startSiteOfMesh(t, apitest.StartInMemory(t, 2), t.TempDir())
+		runJobs := func(run func(*client.Client), expectedBytes int64) {
+			var jobs sync.WaitGroup
+			for range 10 {
+				job := s.openJob(false)
+				jobs.Go(func() { run(job) })
+			}
+			if jobs.Wait(); s.cache.Statistics().FetchedBytes != expectedBytes {
+				t.Errorf("fetchedBytes=%d, expected %d", s.cache.Statistics().FetchedBytes, expectedBytes)
+			}
 		}
-		if jobs.Wait(); s.cache.Statistics().FetchedBytes != expectedBytes {
-			t.Errorf("fetchedBytes=%d, expected %d", s.cache.Statistics().FetchedBytes, expectedBytes)
-		}
-	}
-	runJobs(func(job *client.Client) { s.checkRange(job, "large", 1<<20, 64<<10) }, 64<<10)
-	runJobs(s.checkReads, int64(len(bytes.Join(slices.Collect(maps.Values(s.files)), nil))))
+		runJobs(func(job *client.Client) { s.checkRange(job, "large", 1<<20, 64<<10) }, 64<<10)
+		runJobs(s.checkReads, int64(len(bytes.Join(slices.Collect(maps.Values(s.files)), nil))))
+	})
 }
 
 func TestSiteCacheServesBytesThatAnotherProcessCachedWithoutProofs(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	s := startSite(t, directory)
-	for path, reader := range map[string]*client.Client{"large": openReader(t, s.Mesh, client.Options{}), "medium": s.openJob(false)} {
-		snapshot, err := newCache(t, reader, directory).OpenSnapshot(t.Context(), client.SnapshotOptions{})
-		require.NoError(t, err)
-		if actual, err := snapshot.ReadFile(path); err != nil || !bytes.Equal(actual, s.files[path]) {
-			t.Fatalf("ReadFile(%q): length=%d err=%v, expected the file", path, len(actual), err)
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		s := startSiteOfMesh(t, apitest.StartInMemory(t, 2), directory)
+		for path, reader := range map[string]*client.Client{"large": openReader(t, s.Mesh, client.Options{}), "medium": s.openJob(false)} {
+			snapshot, err := newCache(t, reader, directory).OpenSnapshot(t.Context(), client.SnapshotOptions{})
+			require.NoError(t, err)
+			if actual, err := snapshot.ReadFile(path); err != nil || !bytes.Equal(actual, s.files[path]) {
+				t.Fatalf("ReadFile(%q): length=%d err=%v, expected the file", path, len(actual), err)
+			}
 		}
-	}
-	s.checkReads(s.openJob(false))
-	s.checkRange(s.openJob(false), "medium", 100_000, 10)
+		s.checkReads(s.openJob(false))
+		s.checkRange(s.openJob(false), "medium", 100_000, 10)
+	})
 }
 
 func TestFaultySiteCacheCostsOnlyTime(t *testing.T) {

@@ -117,3 +117,30 @@ A failure of `ReadsInALargeMesh` in the same runs was [a bug of the system](bugs
 In one CI run, the first server of `TestTheOnlyServerIsRestoredFromABackupThatWasTakenWhileItRan` exited with code 1. Its log was lost, since the failed stop ended the cleanup that prints it.
 613 further first starts, 150 at a time, all succeeded. The inferred cause is the test's random address: each machine drew one of 12,800 with no check, and all use the same ports.
 No address is now drawn twice, and the log is printed after a failed stop too.
+
+## Client tests in virtual time
+
+Five tests of `client` failed in two runs of the suite, four of them at a load average of 180. A model reproduced all five in one run, by stopping
+the test process for 3 s of every 4. Each assumed that the process gets enough CPU before one of the client's timers fires. None showed a regression.
+
+| Test | Timer | Evidence |
+|---|---|---|
+| `SlowLookupsDelayNoRead…` | A freshness certificate lasts 3 s. After it, reads share one lookup, so 64 never arrive | The failed run took 4.2 s to reach that step. With a sleep of 3 s there, 1 lookup arrived |
+| `BacklogOfReadsByHash…` | A lookup's slot is freed after 1 s, and the test's server uses 0.5 s of that | 416 and 273 lookups against a limit of 256, and 1,005 with a slot that is freed at once |
+| `JobsReadEachByte…` | A job leaves a site cache whose health check takes 2 s | The jobs dialed mirrors. That this timer fired is inferred from the code |
+| `ReadsInALargeMesh` | The test's deadline of 10 s | Two subtests missed it |
+| `TimeoutStartsWhenTheChangeHasBeenSent` | The 19 s include the mock servers' commit | The change was not certified in time |
+
+**Change.** These tests, `BacklogOfColdReads…` and `SiteCacheServesBytesThatAnotherProcess…` run under `testing/synctest`, on the in-memory `apitest.Network`.
+Its clock advances only while every goroutine waits, so CPU time counts for nothing. No limit, delay or file count changed. Each subtest of `ReadsInALargeMesh` now has its own mesh.
+The download loop no longer sets a timer that is already due, which it did 10 times in each run of that test: such timers can crash the race detector under `synctest`.
+
+**Result.** All seven passed one run with the same stops. Without stops or the race detector, each passed 15 to 300 repetitions. Reads by hash sent at most 200 lookups in 200 runs.
+Four were checked against a broken client, and failed: with a slot that is never freed, one that is freed at once, no shared lookups, and a timeout that does not restart.
+
+**Rejected.** Running them alone again: that had been undone to shorten the suite, and a starved process still failed them.
+
+**Wrong guess.** The search for a certificate among servers that seem down was the first suspect. It follows only an answer without a certificate, which the first test's server never sends.
+
+**Left.** These seven use no sockets now, and the package's other tests still use real time. Once a certificate has expired, all reads of a client wait for the one lookup that
+asks for the next, so a lookup that is slow on every server delays them all.

@@ -118,7 +118,11 @@ func (r *jobRun) runLoop(ctx context.Context, firstStep *schedule.Step) error {
 		case err != nil || step.State == schedule.Complete:
 			return err
 		}
-		timer.Reset(time.Until(step.WakeAt))
+		delay := time.Until(step.WakeAt)
+		if delay <= 0 {
+			continue // Timers that are already due crash the race detector under synctest (golang/go#78156).
+		}
+		timer.Reset(delay)
 		select {
 		case <-r.woken:
 		case <-ctx.Done():

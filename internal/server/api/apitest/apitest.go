@@ -1,4 +1,4 @@
-// Package apitest runs a mesh of real ledgers and metadata handlers in one process, on loopback,
+// Package apitest runs a mesh of real ledgers and metadata handlers in one process, on loopback or in memory,
 // for tests of readers. The test certifies each epoch, and every server holds every object.
 package apitest
 
@@ -46,6 +46,8 @@ type Mesh struct {
 	Source      *ledgertest.Ledger
 	Servers     []*Server
 	ArchiveFile string
+	// Network is nil for a mesh on loopback.
+	Network *Network
 	// QueryCount and QueryBytes count metadata requests and the bytes of their answers.
 	QueryCount, QueryBytes atomic.Int64
 	// VoterStatus and RepairStatus are what every server reports. Set them before a request.
@@ -83,18 +85,31 @@ type Server struct {
 
 // Start returns a mesh with an empty archive in which every server is verified.
 func Start(t testing.TB, serverCount int) *Mesh {
+	return StartArchive(t, newArchive(serverCount))
+}
+
+// StartInMemory is [Start] for a test in virtual time. Its clients must dial through [Mesh.Network].
+func StartInMemory(t testing.TB, serverCount int) *Mesh {
+	return startMesh(t, newArchive(serverCount), new(Network))
+}
+
+func newArchive(serverCount int) membershiptest.Archive {
 	policy := membership.DefaultPolicy()
 	policy.ShardBits = 4
-	return StartArchive(t, membershiptest.NewWithPolicy(serverCount, serverCount, policy))
+	return membershiptest.NewWithPolicy(serverCount, serverCount, policy)
 }
 
 // StartArchive is [Start] for an archive with one server per operator.
 func StartArchive(t testing.TB, archive membershiptest.Archive) *Mesh {
-	mesh := &Mesh{Source: ledgertest.Open(t, archive), ArchiveFile: filepath.Join(t.TempDir(), "archive.json")}
+	return startMesh(t, archive, nil)
+}
+
+func startMesh(t testing.TB, archive membershiptest.Archive, network *Network) *Mesh {
+	mesh := &Mesh{Network: network, Source: ledgertest.Open(t, archive), ArchiveFile: filepath.Join(t.TempDir(), "archive.json")}
 	file := trustfile.File{Genesis: archive.Genesis}
 	for _, key := range archive.ServerKeys {
 		server := &Server{mesh: mesh, ledger: ledgertest.Open(t, archive).Ledger}
-		server.listener = httptest.NewUnstartedServer(http.StripPrefix(pathPrefix, http.HandlerFunc(server.serveWithFault)))
+		server.listener = network.NewServer(http.StripPrefix(pathPrefix, http.HandlerFunc(server.serveWithFault)))
 		server.URL = "http://" + server.listener.Listener.Addr().String() + pathPrefix
 		server.Handler = api.New(api.Config{
 			ServerKey: key.Public(), SigningKey: &key, PublicURL: server.URL, Ledger: server.ledger, Catchup: peers{server}, Freshness: voters{server}, Gossip: peers{server},
