@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -52,31 +53,33 @@ func TestServerBehindTheReaderAnswersOnlyForUnchangedSubtrees(t *testing.T) {
 
 func TestReaderInAPartitionAsksEachServerThatIsBehindOnce(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 6)
-	mesh.Publish(map[string][]byte{"old": []byte("old")})
-	current, lagging := mesh.Servers[0], mesh.Servers[1:]
-	for _, server := range lagging {
-		server.CutOff()
-	}
-	mesh.Publish(map[string][]byte{"new": []byte("new")})
-	isolateServers(mesh.Servers...)
-	reader := openReader(t, mesh, client.Options{})
-	reader.DisableReadHedging()
-	setFaults(lagging, func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		writer.WriteHeader(http.StatusNotFound)
-	})
-	_, err := reader.Resolve(t.Context(), "new", 0)
-	require.NoError(t, err)
-	current.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		time.Sleep(20 * time.Millisecond)
-		honest.ServeHTTP(writer, request)
-	})
-	refusedCount := countQueries(lagging, func(query protocol.Query) bool { return query.Digest != nil })
-	for range 50 {
-		_, err := reader.Resolve(t.Context(), "blake3:"+content.DescribeBytes([]byte("old")).ID.String(), 0)
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 6)
+		mesh.Publish(map[string][]byte{"old": []byte("old")})
+		current, lagging := mesh.Servers[0], mesh.Servers[1:]
+		for _, server := range lagging {
+			server.CutOff()
+		}
+		mesh.Publish(map[string][]byte{"new": []byte("new")})
+		isolateServers(mesh.Servers...)
+		reader := openReader(t, mesh, client.Options{})
+		reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+		setFaults(lagging, func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			writer.WriteHeader(http.StatusNotFound)
+		})
+		_, err := reader.Resolve(t.Context(), "new", 0)
 		require.NoError(t, err)
-	}
-	if actual := refusedCount.Load(); actual > int64(len(lagging)) {
-		t.Errorf("refusedCount=%d, expected at most %d", actual, len(lagging))
-	}
+		current.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			time.Sleep(20 * time.Millisecond)
+			honest.ServeHTTP(writer, request)
+		})
+		refusedCount := countQueries(lagging, func(query protocol.Query) bool { return query.Digest != nil })
+		for range 50 {
+			_, err := reader.Resolve(t.Context(), "blake3:"+content.DescribeBytes([]byte("old")).ID.String(), 0)
+			require.NoError(t, err)
+		}
+		if actual := refusedCount.Load(); actual > int64(len(lagging)) {
+			t.Errorf("refusedCount=%d, expected at most %d", actual, len(lagging))
+		}
+	})
 }

@@ -138,9 +138,12 @@ The download loop no longer sets a timer that is already due, which it did 10 ti
 **Result.** All seven passed one run with the same stops. Without stops or the race detector, each passed 15 to 300 repetitions. Reads by hash sent at most 200 lookups in 200 runs.
 Four were checked against a broken client, and failed: with a slot that is never freed, one that is freed at once, no shared lookups, and a timeout that does not restart.
 
+A run of the whole package on 4 cores then failed only `ReaderInAPartitionAsksEachServerThatIsBehindOnce`, with 8 refusals against 5. It took 16 s, and a reader avoids a server that is behind for 10 s.
+In virtual time it passed 120 of 120 runs with the race detector, and counted 250 refusals with a client that does not avoid such servers.
+
 **Rejected.** Running them alone again: that had been undone to shorten the suite, and a starved process still failed them.
 
 **Wrong guess.** The search for a certificate among servers that seem down was the first suspect. It follows only an answer without a certificate, which the first test's server never sends.
 
-**Left.** These seven use no sockets now, and the package's other tests still use real time. Once a certificate has expired, all reads of a client wait for the one lookup that
+**Left.** These eight use no sockets now, and the package's other tests still use real time. Once a certificate has expired, all reads of a client wait for the one lookup that
 asks for the next, so a lookup that is slow on every server delays them all.
