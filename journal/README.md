@@ -285,6 +285,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [review-of-the-last-changes](review-of-the-last-changes.md) | A review of broadcasts, stripes, the merge's `--keep` and repair's waits, and tests of the open bugs |
 | [independent-test-of-request-budgets](independent-test-of-request-budgets.md) | An independent test of the request budgets |
 | [independent-test-of-sources-and-imports](independent-test-of-sources-and-imports.md) | An independent test of the fixes to sources, local copies and imports |
+| [independent-test-of-views-and-clients](independent-test-of-views-and-clients.md) | An independent test of the fixes to routes and clients |
 | [independent-test-of-recovery-and-disks](independent-test-of-recovery-and-disks.md) | An independent test of the fixes to merges, recoveries and disks |
 | [independent-test-of-commits-and-uploads](independent-test-of-commits-and-uploads.md) | An independent test of the fixes to commits, rounds and uploads |
 | [audit-leads](audit-leads.md) | Leads on audits |
