@@ -4,7 +4,7 @@
 
 **Cause.** A request for small objects spans the whole batch. Jobs that read such objects from each other could fill their windows with requests that waited in a cycle, until a timeout of 3 s.
 
-**Fix.** Objects below 2 MiB come from their feeder at every size of the mesh, so the special case for 32 servers is gone.
+**Attempt,** in fee104db: objects below 2 MiB came from their feeder at every size of the mesh.
 
 I first built two levels, which have no cycle either and spread the sending: the first four holders read from the feeder, and the others from those.
 But the second level's requests then wait for objects that the first has not requested yet, and time out. Eight publishers of 10,000 small files each, on 32 servers with 16 cores and tmpfs, in one run each on a shared machine:
@@ -14,6 +14,12 @@ But the second level's requests then wait for objects that the first has not req
 | Two levels | 41 to 67 | 34,332 | 533 in 90 s | 2 of 2,204 |
 | **From the feeder** | 23 to 35 | 14,153 | 392 in 75 s | 0 of 1,987 |
 
-**Test.** `TestJobsWithSmallObjectsNeverWaitForEachOther` checks the publisher's routes. It replaces the known-issue test, which gave holders a cyclic route directly. A publisher of an earlier version can still do that.
+**Undone.** A feeder then sent all six copies, also several to one distant region, which cost more than the waits. Seconds of `publish` on the reference network with 28 servers, seed 5822, in three alternating runs on a quiet machine:
 
-**Cost.** Among up to 32 servers a feeder now sends all six copies of such an object, also several to one distant region. That was not timed on limited links.
+| | `mixed` | `chunks` | Until the last copy of `chunks` |
+|---|---|---|---|
+| b6a80594, six runs | 8.8 to 9.9 | 12.1 to 14.7 | 16 to 30 |
+| From the feeder | 13.1 to 13.6 | 17.2 to 19.7 | 21 to 100 |
+| **Trees again, with the other changes to uploads** | 8.5 to 9.5 | 11.8 to 12.7 | 21 to 33 |
+
+The bug stays open: `TestKnownIssueJobsWithFullWindowsWaitForEachOther`. The eight concurrent publishers were not run again with trees.

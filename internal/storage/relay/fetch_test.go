@@ -13,6 +13,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -181,4 +182,29 @@ func TestInterruptedJobLeavesItsOffset(t *testing.T) {
 			t.Errorf("result=%+v, expected an offset of at least %d", result, largeSize/4)
 		}
 	}
+}
+
+// Each of three holders reads one small and one large object from the feeder, and passes them on. Its two requests to the others
+// take three quarters of its window, so the request for its own large object waits. Only a timeout ends that cycle.
+func TestKnownIssueJobsWithFullWindowsWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	const feeder, smallBytes, requestBytes, largeBytes = 0, 1000, 2 << 20, 3 << 19
+	holders, upload := startHolders(t), newUpload(smallBytes, smallBytes, smallBytes, requestBytes, largeBytes, largeBytes, largeBytes)
+	require.NoError(t, holders[feeder].pushUpload(upload, bytes.NewReader(upload.data)))
+	for _, receiving := range holders[1:] {
+		var sourcesByObject [][]uint32
+		for _, parent := range []uint32{1, 2, 3, feeder, 1, 2, 3} {
+			sources := []uint32{parent, feeder}
+			if parent == receiving.index || parent == feeder {
+				sources = sources[1:]
+			}
+			sourcesByObject = append(sourcesByObject, sources)
+		}
+		receiving.startJobWithSources(t, "job", upload, sourcesByObject)
+	}
+	for _, receiving := range holders[1:] {
+		receiving.requireReceipt(t, "job", upload)
+	}
+	actual, expected := holders[feeder].sentBytes.Load(), int64(3*(smallBytes+requestBytes+largeBytes))
+	knownissue.ExpectFailure(t, actual == expected, "the feeder sent byteCount=%d, and %d suffice without a timeout", actual, expected)
 }

@@ -24,8 +24,9 @@ const (
 	unmeasuredRoundTrip = 200 * time.Millisecond
 	// connectionWindowBytes is what one connection carries in a round trip.
 	connectionWindowBytes = 3 << 20
-	// Objects below maxSharedRequestBytes share a request, which spans the whole batch.
-	maxSharedRequestBytes = 2 << 20
+	// A job reads from at most maxTreeServerCount sources at once, and asks each for many objects below maxSharedRequestBytes in one
+	// request. Among more servers, jobs that read those from each other deadlock until a timeout. See journal/upload-relay.md.
+	maxTreeServerCount, maxSharedRequestBytes = 32, 2 << 20
 	// jobsPerHolder counts the needed and the spare job.
 	jobsPerHolder = 2
 	// Beyond freeRequestCount, a batch may cause one request between servers for each minRequestBytes that they relay.
@@ -189,10 +190,7 @@ func (r *router) listWaitingServers(index int) []placement.ServerIndex {
 }
 
 // linkHolders makes holders a tree behind origins: those that its quorum needs first, and then by link and distance. Each gets its parent as its first source, and
-// then the others, since any of them may become the feeder. Once the item has a receipt, each reads from an origin.
-//
-// So does each holder of a small item. Jobs that read those from each other would fill their windows with requests
-// that wait, even in a cycle. See journal/bugs/relay-jobs-wait-for-each-other.md.
+// then the others, since any of them may become the feeder. Once the item has a receipt, or if a tree may deadlock, each reads from an origin.
 func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex) {
 	needed, spare := divideHolders(r, index, holders, r.rule.OperatorCount-len(origins))
 	for _, group := range [][]placement.ServerIndex{needed, spare} { // They are parts of holders.
@@ -202,10 +200,16 @@ func (r *router) linkHolders(index int, origins, holders []placement.ServerIndex
 	}
 	successors := r.sortFeeders(index, slices.Concat(holders, r.listWaitingServers(index)))
 	isSmall := r.Items[index].Object.Size < maxSharedRequestBytes
+	mayDeadlock := isSmall && len(r.Members.Servers) > maxTreeServerCount
 	for position, server := range holders {
 		var sources []uint32
 		candidates, upstream := slices.Concat(origins, successors), origins
-		if len(r.states[index].signerServers) == 0 && !isSmall {
+		// A parent in another region would have the last small objects seconds after the feeder.
+		isSameRegion := func(other placement.ServerIndex) bool {
+			return r.Members.Servers[other].Region == r.Members.Servers[server].Region
+		}
+		isUrgent := isSmall && position < len(needed) && len(origins) > 0 && !slices.ContainsFunc(holders[:position], isSameRegion)
+		if len(r.states[index].signerServers) == 0 && !mayDeadlock && !isUrgent {
 			upstream = slices.Concat(origins, holders[:position])
 		}
 		if len(upstream) > 0 {

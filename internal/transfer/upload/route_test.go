@@ -110,8 +110,8 @@ func countIndirectCopies(a assignment) (copyCount int) {
 }
 
 // A request for small objects spans the batch, so jobs that read them from each other could fill their windows and wait in a cycle.
-func TestJobsWithSmallObjectsNeverWaitForEachOther(t *testing.T) {
-	for _, serverCount := range []int{7, 28, 60} {
+func TestJobsOfALargeMeshReadSmallObjectsFromTheFeeder(t *testing.T) {
+	for _, serverCount := range []int{maxTreeServerCount + 1, 60} {
 		for size, expectsFeederOnly := range map[int64]bool{minRequestBytes: true, maxSharedRequestBytes - 1: true, maxSharedRequestBytes: false} {
 			a := routeBatch(serverCount, slices.Repeat([]int64{size}, 1000)...)
 			indirectCount := countIndirectCopies(a)
