@@ -46,3 +46,13 @@ The first three now sleep instead of waiting for a deletion, so a starved machin
 - A wrong clock, and holder counts with gaps and stages, on real processes: both were only read. A busy sole voter certifies the required 10,800 epochs in hours, and a wrong clock can then still end a retention period.
 - `--skip-missing` while an adopted tree with the only copies is absent.
 - Read errors of a real device. Disks only vanished and returned.
+
+## A second reading
+
+Another model read these fixes, and ran nothing.
+
+| Find | State |
+|---|---|
+| `checkOfflineDisks` took a server that gave no report for one without offline disks, so `--skip-missing --ignore-later-histories` could give up the files of an earlier release's unmounted disk | Fixed. It has no test of its own |
+| The second command of `TestMergeChangesNothingBeforeItHasEveryFile` stopped at an earlier refusal | Restored |
+| `PlanAnnouncement` silences a server's report without copying the marks of a merge that a second recovery lost. A merge beside a shorter history could then publish a file that the lost one retired | Open, not reproduced |

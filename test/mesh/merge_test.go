@@ -136,7 +136,7 @@ func TestMergeChangesNothingBeforeItHasEveryFile(t *testing.T) {
 	listing := string(mesh.run("ls", "-r"))
 	merge := []string{"recover", "merge", "--config", local.ConfigFile, "--key", key, "--overwrite", "/"}
 	mesh.requireExitCode(5, "may be on one of 1 servers that did not answer", append(merge, "--skip-missing", "--ignore-later-histories")...)
-	output, _ := mesh.RunProduct(t.Context(), merge...) // It fails in the same way.
+	output, _ := mesh.RunProduct(t.Context(), append(merge, "--ignore-later-histories")...) // It fails in the same way.
 	mesh.requireText(output, `had the tag "lost"`)
 	mesh.requireExitCode(4, "skipped", append(retire("store/corrected"), "--epoch", lostEpoch)...)
 	if actual := string(mesh.run("ls", "-r")); actual != listing {

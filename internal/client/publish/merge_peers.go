@@ -99,14 +99,15 @@ func (m *historyMerge) checkLaterHistories(ctx context.Context, plan merge.Plan)
 	return err
 }
 
-// checkOfflineDisks refuses to call the lost file at path missing while an active server has a disk that may have it.
+// checkOfflineDisks refuses to call the lost file at path missing while an active server has a disk that may have it,
+// or has not said whether it has one.
 func (m *historyMerge) checkOfflineDisks(ctx context.Context, path string) error {
 	reports, err := m.fetchServerReports(ctx)
-	names := listActiveNames(reports, func(report *serverReport) bool { return report.OfflineDiskCount > 0 })
+	names := listActiveNames(reports, func(report *serverReport) bool { return report.OfflineDiskCount > 0 || report.Epoch == 0 })
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	return fmt.Errorf("%w: the lost file %q may be on an offline disk; mount each, or give it up with `mirrormesh disk remove`, on these servers: %s",
+	return fmt.Errorf("%w: the lost file %q may be on an offline disk; mount each, or give it up with `mirrormesh disk remove`, on these servers, which must answer and have this release: %s",
 		model.ErrUnavailable, path, strings.Join(names, ", "))
 }
 
