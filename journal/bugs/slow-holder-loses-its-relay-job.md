@@ -5,8 +5,9 @@
 **Cause.** A job below 256 KiB/s ended once its objects were live, so that repair could replace a trickling source. But repair does no better if the holder's own cap or link is the cause,
 and starts the incomplete object again. A full server does not repair at all, so its copies stayed missing.
 
-**Fix.** Until its offer expires, the job continues on a full server, and while all jobs together use a quarter of the certified link or of the cap.
+**Attempt,** in bb7e64a9: until its offer expired, the job continued on a full server, and while all jobs together used a quarter of the certified link or of the cap.
 
-**Test.** `TestSlowJobEndsOnlyIfRepairCanDoBetter`. It was not reproduced on separate processes.
+**Undone.** With it, a mirror with a quota of 20 MB and a cap of 100 kB/s did not get a file of 1 MB within 120 s, beside a file of 30 MB in the same shard: `storage/oversized-file-unverifies-server` failed in 2 of 2 runs.
+It passed with only that condition removed, and on b6a80594. The mechanism was not traced. A file that gets no copy is worse than one whose copy starts again.
 
-**Cost.** A trickling source can occupy the job slots of a full server for the 1,000 epochs of an offer. A slow link that is neither certified nor capped still ends the job.
+The bug stays open: `TestKnownIssueCappedHolderLosesItsJob`.

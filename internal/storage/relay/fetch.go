@@ -49,15 +49,7 @@ type Fetcher struct {
 	GetLink func() (region string, linkMbit int)
 	Inbound *inbound.Limiter
 
-	// ReceivedBytes is the total of all fetches.
-	ReceivedBytes          atomic.Int64
 	pieceCount, fetchCount atomic.Int64
-}
-
-// GetCapacity returns the bytes per second that this server can receive. It is infinite without a cap or a certified link.
-func (f *Fetcher) GetCapacity() float64 {
-	_, linkMbit := f.GetLink()
-	return min(f.Inbound.GetBytesPerSecond(), cmp.Or(float64(linkMbit)*1e6/8, math.Inf(1)))
 }
 
 // computeWindow returns the bytes that a fetch may have requested from source.
