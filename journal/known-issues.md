@@ -89,3 +89,17 @@ A model that wrote none of the arguments read those behind the lost changes and 
 
 The other lines claim no impossibility. One idea is not in their files: voters may refuse to sign what the rules accept, so the patterns of a
 [narrowed precondition](bugs/narrowed-precondition-mixes-a-directory.md) could accompany a submission, uncertified and without a new format.
+
+## Open after the fixes that followed b6a80594, without a test
+
+Models read these from the code, and reproduced none.
+
+| Suspected bug | Record |
+|---|---|
+| A merge can publish a file that a lost history retired: after an announcement, beside an unreadable ledger, or with two lost branches of one generation | [independent-test-of-recovery-and-disks](independent-test-of-recovery-and-disks.md) |
+| A holder of a lost file without its epoch keeps it only for one retention period after the recovery | [deletion-guard](deletion-guard.md) |
+| A busy sole voter with a wrong clock ends a retention period early | [wrong-clock-deletes-retired-bytes](bugs/wrong-clock-deletes-retired-bytes.md) |
+| After a client's certificate has expired, one slow lookup delays all its reads | [intermittent-failures](intermittent-failures.md) |
+
+Two bugs that a tester showed on real processes also lack a test. A mirror whose virtual machine was paused with its clocks serves a replaced version unmarked for up to 3 s.
+If all holders block one file, the other files of its shard gain no further holder.
