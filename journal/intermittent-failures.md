@@ -147,3 +147,9 @@ In virtual time it passed 120 of 120 runs with the race detector, and counted 25
 
 **Left.** These eight use no sockets now, and the package's other tests still use real time. Once a certificate has expired, all reads of a client wait for the one lookup that
 asks for the next, so a lookup that is slow on every server delays them all.
+
+## The library's tests beside all other packages
+
+Four further tests of `client` failed in one run in which the host took up to half of the CPU time: `TestSnapshotReadsAheadOnlyOfASequentialReader`, `TestEmptyHolderMapDoesNotCauseALookupForEachRead`,
+`TestJobWaitsForARestartOfTheSiteCache` and `TestSlowVerificationFailsACertifiedSave`. The package took 388 s. Starvation is the likely cause, and each was not traced.
+`make test` now runs that package alone. No test changed, and those four still depend on real time.
