@@ -132,6 +132,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [upload-relay](upload-relay.md) | Uploading each byte once | Current, except for the order of the sources: see [publishing-at-the-limit](publishing-at-the-limit.md), and for small files: see [small-files-on-many-servers](small-files-on-many-servers.md) |
 | [uploads-yield](uploads-yield.md) | Uploads yield to votes, freshness and audits | Current |
 | [small-files-on-many-servers](small-files-on-many-servers.md) | Direct pushes against feeders for small files | Current |
+| [loading-600-servers](loading-600-servers.md) | Where the time of a bulk load goes at full size | Current |
 | [publishing-at-the-limit](publishing-at-the-limit.md) | The timeline of a large publish: striped pushes, divided jobs and broadcast changes | Current |
 | [batch-windows](batch-windows.md) | Separate windows for uploads and submissions | Current |
 | [stranded-file](stranded-file.md) | A saved file on servers that nobody asks | Current |

@@ -64,7 +64,7 @@ A failed read is recorded there, and does not change the exit code.`,
 			return err
 		}
 		var closeReaders func() error
-		options.Readers, closeReaders, err = load.OpenReaders(network.State(), clientCount, readsPerClient)
+		options.Readers, closeReaders, err = load.OpenReaders(network.State(), clientCount, readsPerClient, nil)
 		if err != nil {
 			return errors.Join(err, history.Close())
 		}

@@ -52,7 +52,7 @@ func (t *readTally) add(record load.Record, expectedDigest string) {
 // startReading reads random files until stop is called, and compares each with its source. stop
 // returns an error if any read failed or was wrong.
 func (r *runner) startReading(ctx context.Context, digests map[string]string) (stop func() error, err error) {
-	readers, closeReaders, err := load.OpenReaders(r.network.State(), clientCount, 0)
+	readers, closeReaders, err := load.OpenReaders(r.network.State(), clientCount, 0, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -15,8 +15,8 @@ import (
 )
 
 // OpenReaders returns the readers of clientCount [ClientSeries], which an emulated mesh spreads over
-// its regions. The caller calls closeAll when they are idle.
-func OpenReaders(state testnet.State, clientCount, readsPerClient int) (readers []Reader, closeAll func() error, err error) {
+// its regions. markedCount may be nil. The caller calls closeAll when they are idle.
+func OpenReaders(state testnet.State, clientCount, readsPerClient int, markedCount *atomic.Int64) (readers []Reader, closeAll func() error, err error) {
 	archive, err := client.LoadArchive(state.ArchiveFile)
 	if err != nil {
 		return nil, nil, err
@@ -24,7 +24,7 @@ func OpenReaders(state testnet.State, clientCount, readsPerClient int) (readers 
 	var allSeries []*ClientSeries
 	for region, count := range testnet.Apportion(clientCount, testnet.ReaderPercents, nil) {
 		for index := range count {
-			series := &ClientSeries{Archive: archive, Dial: state.NewReaderDialer(region, index), ReadsPerClient: readsPerClient}
+			series := &ClientSeries{Archive: archive, Dial: state.NewReaderDialer(region, index), ReadsPerClient: readsPerClient, MarkedCount: markedCount}
 			allSeries = append(allSeries, series)
 			readers = append(readers, series.Read)
 		}

@@ -89,6 +89,8 @@ type Report struct {
 	StartTime  time.Time `json:"start_time"`
 	Seconds    []Second  `json:"seconds"`
 	WrongCount int       `json:"wrong_count"`
+	// MarkedCount is the number of answers that no freshness certificate covered.
+	MarkedCount int64 `json:"marked_count"`
 	// Errors holds the first failure of each second and size class, up to maxErrorCount.
 	Errors []string `json:"errors,omitempty"`
 }
@@ -132,6 +134,7 @@ func (r *Report) Merge(other Report) error {
 		}
 		sum.Saves = mergeTallies(sum.Saves, second.Saves)
 	}
+	r.MarkedCount += other.MarkedCount
 	r.WrongCount, r.Errors = r.WrongCount+other.WrongCount, append(r.Errors, other.Errors...)
 	return nil
 }
