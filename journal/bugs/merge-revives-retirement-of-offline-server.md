@@ -16,4 +16,4 @@ A server also reports the marks of a merge that it has lost, and an epoch of its
 **Cost.** Availability: a merge needs every active server to run this release, or `--ignore-later-histories`, and waits up to 15 s before it says so. A large mesh will often need that flag.
 The refusal names a reported retirement before any silent server, so the operator knows that the flag skips only those.
 
-**Left.** Epochs are compared by number, so two different lost branches of one generation look alike. A server reports nothing of a ledger that it cannot read.
+[Further ways](merge-revives-retirement-of-another-branch.md) were fixed later.

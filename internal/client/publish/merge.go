@@ -108,7 +108,10 @@ func (m *historyMerge) runPlan(ctx context.Context) error {
 	m.planEpoch, m.publication.options.AllowPurged = plan.Epoch, plan.SavesPurged
 	missing, err := m.sources.locateObjects(ctx, plan.Operations)
 	if len(missing) > 0 {
-		err = m.checkOfflineDisks(ctx, missing[0])
+		var reports []*serverReport
+		if reports, err = m.fetchServerReports(ctx); err == nil {
+			err = checkOfflineDisks(reports, missing[0])
+		}
 	}
 	if err != nil {
 		return err

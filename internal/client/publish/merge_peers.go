@@ -82,12 +82,16 @@ func (m *historyMerge) checkLaterHistories(ctx context.Context, plan merge.Plan)
 					"merge beside it first, after `mirrormesh recover accept` if it has halted, or pass --ignore-later-histories", model.ErrConflict, report.server.Name, epoch)
 			}
 		}
-		names := listActiveNames(reports, func(report *serverReport) bool { return report.IsIncomplete })
+		if index := slices.IndexFunc(reports, func(report *serverReport) bool { return plan.LacksUnreadableHistory(report.LostEpochsReport) }); index >= 0 {
+			return announcement, fmt.Errorf("%w: server %q cannot read a lost history, which may retire what this merge would save; have its operator repair "+
+				"the directory that `mirrormesh doctor` names and restart it, or pass --ignore-later-histories", model.ErrConflict, reports[index].server.Name)
+		}
+		names := listActiveNames(reports, func(report *serverReport) bool { return plan.MayLackHistory(report.LostEpochsReport) })
 		if len(names) == 0 {
 			return announcement, nil
 		}
 		m.expireDirectory()
-		return announcement, fmt.Errorf("%w: %d servers that did not answer may have a lost history that retires what this merge would save; start or upgrade them, "+
+		return announcement, fmt.Errorf("%w: %d servers that did not answer, or have not followed the recovery, may have a lost history that retires what this merge would save; start or upgrade them, "+
 			"have the admins remove those that are gone, or pass --ignore-later-histories: %s", model.ErrUnavailable, len(names), strings.Join(names, ", "))
 	})
 	if len(announcement.HeaderHashes) > 0 && !m.options.DryRun {
@@ -101,11 +105,10 @@ func (m *historyMerge) checkLaterHistories(ctx context.Context, plan merge.Plan)
 
 // checkOfflineDisks refuses to call the lost file at path missing while an active server has a disk that may have it,
 // or has not said whether it has one.
-func (m *historyMerge) checkOfflineDisks(ctx context.Context, path string) error {
-	reports, err := m.fetchServerReports(ctx)
+func checkOfflineDisks(reports []*serverReport, path string) error {
 	names := listActiveNames(reports, func(report *serverReport) bool { return report.OfflineDiskCount > 0 || report.Epoch == 0 })
-	if err != nil || len(names) == 0 {
-		return err
+	if len(names) == 0 {
+		return nil
 	}
 	return fmt.Errorf("%w: the lost file %q may be on an offline disk; mount each, or give it up with `mirrormesh disk remove`, on these servers, which must answer and have this release: %s",
 		model.ErrUnavailable, path, strings.Join(names, ", "))

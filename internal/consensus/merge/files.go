@@ -54,6 +54,10 @@ func (p *historyPlanner) planHistory(others []History) {
 		return
 	}
 	contents := p.indexContents(paths)
+	// The archive's entry of any other version shows its retirement, unless the publisher declines that.
+	p.plan.Marks = append(p.plan.Marks, p.listWithdrawalMarks(p.lost, p.archive.Table, func(version manifest.Entry) bool {
+		return version.PurgedEpoch > p.lost.AfterEpoch || !exists(p.readHistory(p.archive.Tree, version.Path).findShared(version))
+	})...)
 	if p.withdrawals = map[withdrawalKey]withdrawal{}; len(contents.isSaved) > 0 {
 		for _, other := range others {
 			p.findWithdrawals(other, contents)
@@ -66,7 +70,6 @@ func (p *historyPlanner) planHistory(others []History) {
 		}
 	} else if len(paths) > 0 {
 		p.plan.Marks = slices.Insert(p.plan.Marks, 0, hashCommittedHistory(p.lost)) // The commit has room for the first marks.
-		p.plan.HistoryMarkCount++
 		changes := slicemap.Convert(paths, p.planRemovals)
 		for index, path := range paths {
 			p.planSaves(path, changes[index])

@@ -23,9 +23,23 @@ func hashCommittedHistory(lost History) signing.Hash {
 	return signing.HashBytes("merge-committed-history/1", lost.HeaderHash[:])
 }
 
-// hashWithdrawal returns the mark of content that a lost history has saved and retired, and that no manifest entry may name.
-func hashWithdrawal(id content.ID) signing.Hash {
-	return signing.HashBytes("merged-retirement/1", id[:])
+// hashWithdrawal returns the mark of content that a lost history has retired at path, and that no manifest entry may name.
+// With an empty path, it is that for every path.
+func hashWithdrawal(path string, id content.ID) signing.Hash {
+	return signing.HashBytes("merged-retirement/1", append(id[:], path...))
+}
+
+// deriveInertMark returns the form of a lost mark that counts only if it is one of [hashWithdrawal]. No hash shows its kind, and that
+// of a merged header would release a ledger whose files the archive lacks. The result is its own form, so it outlasts further recoveries.
+func deriveInertMark(mark signing.Hash) signing.Hash {
+	copy(mark[:], "announce")
+	return mark
+}
+
+// findWithdrawalMark returns the epoch that last recorded either form of the mark of key in table, or 0.
+func (r *treeReader) findWithdrawalMark(table manifest.Table, key withdrawalKey) uint64 {
+	mark := hashWithdrawal(key.path, key.object.ID)
+	return max(r.findMark(table, mark), r.findMark(table, deriveInertMark(mark)))
 }
 
 // findMark returns the epoch that last recorded mark in table, or 0.
@@ -57,7 +71,7 @@ func (p *planner) isAddedByMerge(version manifest.Entry) bool {
 func ListWithdrawn(lost History, archive manifest.Table) (ids []content.ID, _ error) {
 	var reader treeReader
 	reader.recordError(lost.Tree.ScanChanged("", manifest.Key{}, lost.SharedEpoch, func(entry manifest.Entry) bool {
-		if reader.findMark(archive, hashWithdrawal(entry.Object.ID)) != 0 {
+		if reader.findMark(archive, hashWithdrawal("", entry.Object.ID)) != 0 {
 			ids = append(ids, entry.Object.ID)
 		}
 		return reader.err == nil
@@ -65,7 +79,7 @@ func ListWithdrawn(lost History, archive manifest.Table) (ids []content.ID, _ er
 	return ids, reader.err
 }
 
-// ListLostMarks returns the marks that merges within lost have recorded, and that archive lacks. The results of those merges are
+// ListLostMarks returns the marks that merges within lost have recorded, and that archive has not recorded since. The results of those merges are
 // changes of lost, so their histories count as merged once lost does.
 func ListLostMarks(lost History, archive manifest.Table) (marks []signing.Hash, _ error) {
 	var reader treeReader
@@ -74,7 +88,7 @@ func ListLostMarks(lost History, archive manifest.Table) (marks []signing.Hash, 
 		isCommit[hashCommit(number)] = true
 	}
 	reader.recordError(lost.Table.ScanChanged(markPrefix, "", lost.SharedEpoch, func(row manifest.Row) bool {
-		if mark := signing.Hash([]byte(row.Key[len(markPrefix):])); !isCommit[mark] && reader.findMark(archive, mark) == 0 {
+		if mark := signing.Hash([]byte(row.Key[len(markPrefix):])); !isCommit[mark] && reader.findMark(archive, mark) <= lost.SharedEpoch {
 			marks = append(marks, mark)
 		}
 		return reader.err == nil

@@ -41,10 +41,9 @@ type FilePlan struct {
 	LaterRetirements []changeset.Operation `json:"later_retirements"`
 	// UnchangedDirectories get additions only because the archive has not changed them.
 	UnchangedDirectories []string `json:"unchanged_directories"`
-	// Marks tell later merges which histories are committed, and which content those have retired. The first HistoryMarkCount are the former.
-	Marks            []signing.Hash `json:"marks"`
-	HistoryMarkCount int            `json:"history_mark_count"`
-	Conflicts        []Conflict     `json:"conflicts"`
+	// Marks tell later merges which histories are committed, and which content those have retired.
+	Marks     []signing.Hash `json:"marks"`
+	Conflicts []Conflict     `json:"conflicts"`
 	// LeftRetired lists the lost saves whose content another history has retired.
 	LeftRetired []string `json:"left_retired"`
 	// PurgedPaths have a version that only an abandoned history has purged, and RestoredPaths one that only it has restored.
@@ -55,9 +54,7 @@ type FilePlan struct {
 type Plan struct {
 	// LastEpochs has that of each history of the plan. It is empty if the server has none left to merge.
 	LastEpochs []uint64 `json:"last_epochs"`
-	// CoveredEpochs has the last epoch in each generation of each readable abandoned ledger.
-	CoveredEpochs []uint64 `json:"covered_epochs"`
-	// Announcements has the result of [HashAnnouncement] for each ledger whose retirements other merges wait for.
+	// Announcements has the results of [ListAnnouncement] for all readable abandoned ledgers.
 	Announcements []signing.Hash `json:"announcements"`
 	// Unreadable describes each abandoned ledger that the plan lacks.
 	Unreadable []string `json:"unreadable"`

@@ -5,6 +5,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // withdrawal says whether another history forbids a lost history's save. A greater value overrides a smaller one.
@@ -27,60 +28,77 @@ type withdrawalKey struct {
 // lostContents indexes the versions of the changed paths of a lost history.
 type lostContents struct {
 	isSaved map[content.Object]bool
+	// savedKeys has the path and the content of each version that is not retired.
+	savedKeys []withdrawalKey
 	// reasons has those of the retired versions, by their content.
 	reasons map[content.Object][]string
 }
 
-// indexContents also marks the content that only the lost history has had, and has retired at every path.
+func (c *lostContents) addSave(version manifest.Entry) {
+	c.isSaved[version.Object], c.savedKeys = true, append(c.savedKeys, withdrawalKey{version.Path, version.Object})
+}
+
 func (p *historyPlanner) indexContents(paths []string) lostContents {
 	contents := lostContents{isSaved: map[content.Object]bool{}, reasons: map[content.Object][]string{}}
 	for _, path := range paths {
 		for _, version := range p.readHistory(p.lost.Tree, path) {
 			if !version.IsRetired() {
-				contents.isSaved[version.Object] = true
+				contents.addSave(version)
 			}
 		}
 	}
 	for _, version := range p.lost.Skipped {
-		contents.isSaved[version.Object] = true
+		contents.addSave(version)
 	}
-	isReadable := map[content.Object]bool{}
-	var retired []content.Object
 	p.scanHistories(p.lost.Tree, func(versions history) {
 		for _, version := range versions {
-			if version.RetiredEpoch <= p.lost.SharedEpoch {
-				continue
-			}
-			if reasons := contents.reasons[version.Object]; !slices.Contains(reasons, version.Reason) {
+			if reasons := contents.reasons[version.Object]; version.RetiredEpoch > p.lost.SharedEpoch && !slices.Contains(reasons, version.Reason) {
 				contents.reasons[version.Object] = append(reasons, version.Reason)
-			}
-			if version.RetiredEpoch > p.lost.AfterEpoch && !exists(p.readHistory(p.archive.Tree, version.Path).findShared(version)) {
-				retired, isReadable[version.Object] = append(retired, version.Object), false
 			}
 		}
 	})
-	if len(retired) == 0 {
-		return contents
+	return contents
+}
+
+// listWithdrawalMarks returns the marks, which archive lacks, of the versions that lost has retired or purged and for which needsMark is true:
+// for every path if lost has no readable version of that content, and otherwise for a path without one.
+func (r *treeReader) listWithdrawalMarks(lost History, archive manifest.Table, needsMark func(manifest.Entry) bool) (marks []signing.Hash) {
+	isReadable := map[content.Object]bool{}
+	var keys []withdrawalKey
+	for _, path := range r.listChangedPaths(lost.Tree, lost.AfterEpoch) {
+		versions := r.readHistory(lost.Tree, path)
+		for _, version := range versions {
+			if max(version.RetiredEpoch, version.PurgedEpoch) > lost.AfterEpoch && !versions.hasReadable(version.Object) && needsMark(version) {
+				keys, isReadable[version.Object] = append(keys, withdrawalKey{path, version.Object}), false
+			}
+		}
 	}
-	p.scanHistories(p.lost.Tree, func(versions history) {
+	if len(keys) == 0 {
+		return nil
+	}
+	r.scanHistories(lost.Tree, func(versions history) {
 		for _, version := range versions {
 			if _, isListed := isReadable[version.Object]; isListed && !version.IsRetired() {
 				isReadable[version.Object] = true
 			}
 		}
 	})
-	for _, object := range retired {
-		if mark := hashWithdrawal(object.ID); !isReadable[object] && p.findMark(p.archive.Table, mark) == 0 {
-			p.plan.Marks = append(p.plan.Marks, mark)
+	for _, key := range keys {
+		if !isReadable[key.object] {
+			key.path = ""
+		}
+		if mark := hashWithdrawal(key.path, key.object.ID); r.findMark(archive, mark) <= lost.SharedEpoch {
+			marks = append(marks, mark)
 		}
 	}
-	return contents
+	return marks
 }
 
 // findWithdrawals adds the saved contents that other has retired or purged since it parted from the lost history:
 // at a path where it has not saved them again, and at every path if it has no readable version of them.
 func (p *historyPlanner) findWithdrawals(other History, contents lostContents) {
-	isReadable, byObject := map[content.Object]bool{}, map[content.Object]withdrawal{}
+	// lastSaveEpochs has the epoch that added the latest readable version.
+	lastSaveEpochs, byObject := map[withdrawalKey]uint64{}, map[content.Object]withdrawal{}
 	commitEpochs := p.listCommitEpochs(other.Table)
 	p.scanHistories(other.Tree, func(versions history) {
 		for index, version := range versions {
@@ -88,7 +106,9 @@ func (p *historyPlanner) findWithdrawals(other History, contents lostContents) {
 				continue
 			}
 			if !version.IsRetired() {
-				isReadable[version.Object] = true
+				anyPath := withdrawalKey{object: version.Object}
+				lastSaveEpochs[anyPath] = max(lastSaveEpochs[anyPath], version.AddedEpoch)
+				lastSaveEpochs[withdrawalKey{version.Path, version.Object}] = version.AddedEpoch
 				continue
 			}
 			kind := p.classifyRetirement(version, contents, slices.Contains(commitEpochs, version.RetiredEpoch))
@@ -98,20 +118,33 @@ func (p *historyPlanner) findWithdrawals(other History, contents lostContents) {
 			}
 		}
 	})
-	for object := range contents.isSaved {
-		if isReadable[object] {
-			continue
+	hasMarks := false
+	p.recordError(other.Table.Scan(markPrefix, "", func(manifest.Row) bool { hasMarks = true; return false }))
+	for _, saved := range contents.savedKeys {
+		anyPath := withdrawalKey{object: saved.object}
+		if lastSaveEpochs[anyPath] == 0 {
+			p.addWithdrawal(anyPath, byObject[saved.object])
 		}
-		p.addWithdrawal(withdrawalKey{object: object}, byObject[object])
-		if mark := hashWithdrawal(object.ID); p.findMark(other.Table, mark) == 0 || p.findMark(p.lost.Table, mark) != 0 {
-			continue
-		}
-		if len(contents.reasons[object]) > 0 {
-			p.addWithdrawal(withdrawalKey{object: object}, maybeWithdrawn)
-		} else {
-			p.addWithdrawal(withdrawalKey{object: object}, withdrawn)
+		if hasMarks {
+			p.addWithdrawal(anyPath, p.classifyMark(other, anyPath, lastSaveEpochs[anyPath], contents))
+			p.addWithdrawal(saved, p.classifyMark(other, saved, lastSaveEpochs[saved], contents))
 		}
 	}
+}
+
+// classifyMark takes the mark of key in another history, which has last saved that content in lastSaveEpoch.
+func (p *historyPlanner) classifyMark(other History, key withdrawalKey, lastSaveEpoch uint64, contents lostContents) withdrawal {
+	epoch := p.findWithdrawalMark(other.Table, key)
+	if epoch <= lastSaveEpoch {
+		return notWithdrawn
+	}
+	switch ownEpoch := p.findWithdrawalMark(p.lost.Table, key); {
+	case ownEpoch == epoch:
+		return notWithdrawn
+	case ownEpoch > p.lost.SharedEpoch || len(contents.reasons[key.object]) > 0:
+		return maybeWithdrawn
+	}
+	return withdrawn
 }
 
 func (p *historyPlanner) addWithdrawal(key withdrawalKey, kind withdrawal) {

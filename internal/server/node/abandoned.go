@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,9 +13,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/merge"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
 )
 
@@ -37,12 +34,6 @@ type abandonedLedgers struct {
 	mutex sync.Mutex
 	// retirements has the lostRetirement of the last inspection of each path.
 	retirements sync.Map
-}
-
-// lostRetirement is the result of [merge.FindLastRetirement] for the ledger with headerHash. It is zero for an unreadable one.
-type lostRetirement struct {
-	epoch      uint64
-	headerHash signing.Hash
 }
 
 // listPaths returns the directories of the abandoned ledgers, oldest first.
@@ -94,7 +85,7 @@ func (a *abandonedLedgers) planMerge(ctx context.Context, archive mergeTarget, c
 func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archive mergeTarget) (lost lostLedger, isRedundant bool, _ error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	var retirement lostRetirement
+	retirement := lostRetirement{isUnreadable: true}
 	defer func() {
 		if ctx.Err() == nil {
 			a.retirements.Store(path, retirement)
@@ -105,9 +96,11 @@ func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archi
 		return lost, false, err
 	}
 	defer func() { _ = lost.Close() }() // It is read-only.
+	if lost.last.Epoch != 0 {
+		retirement.lastHash = lost.last.Hash()
+	}
 	if history, _, err := listUnmergedHashes(lost.Current(), archive.Current(), nil); err == nil {
-		epoch, _ := merge.FindLastRetirement(history) // isLedgerRedundant meets the same error.
-		retirement = lostRetirement{epoch, history.HeaderHash}
+		retirement.readHistory(lost.Current(), history)
 		lost.withdrawn, _ = merge.ListWithdrawn(history, archive.Current().Table) // After an error, more bytes stay.
 	}
 	if err := lost.checkComplete(archive.Current()); err != nil {
@@ -119,34 +112,6 @@ func (a *abandonedLedgers) inspectLedger(ctx context.Context, path string, archi
 		return lost, isMerged, err
 	}
 	return lost, isRedundant && err == nil, err
-}
-
-// newLostEpochsHandler serves [merge.LostEpochsRoute].
-func (a *abandonedLedgers) newLostEpochsHandler(s *Services) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) {
-		report := a.reportLostEpochs(s.getMergeTarget())
-		if s.Catchup.CheckHalted() != nil {
-			report.Epochs = append(report.Epochs, report.Epoch)
-		}
-		writer.Header().Set("Cache-Control", "no-store")
-		writeJSON(writer, http.StatusOK, report)
-	}
-}
-
-func (a *abandonedLedgers) reportLostEpochs(archive mergeTarget) merge.LostEpochsReport {
-	state := archive.Current()
-	paths, err := a.listPaths()
-	report := merge.LostEpochsReport{Epochs: []uint64{}, Epoch: state.Header.Epoch, IsIncomplete: err != nil, OfflineDiskCount: archive.countOfflineDisks()}
-	for _, path := range paths {
-		value, isInspected := a.retirements.Load(path)
-		retirement, _ := value.(lostRetirement)
-		isAnnounced, _ := merge.IsAnnounced(state.Table, retirement.headerHash) // Both are false after an error.
-		isMerged, _ := changeset.IsHeaderMerged(state.Table, retirement.headerHash)
-		if report.IsIncomplete = report.IsIncomplete || !isInspected; retirement.epoch != 0 && !isAnnounced && !isMerged {
-			report.Epochs = append(report.Epochs, retirement.epoch)
-		}
-	}
-	return report
 }
 
 // releaseWhenMerged deletes each ledger once archive lacks no change of it or has merged it, and leaves its pins and its retired objects to store.

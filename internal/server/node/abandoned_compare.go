@@ -48,7 +48,7 @@ func compareLedgers(abandoned []lostLedger, archive mergeTarget, choices merge.C
 			history.Skipped, err = merge.ListSkipped(history, kept, archive.mayBeStored)
 		}
 		if err == nil {
-			err = describeCoverage(&plan, lost.Current(), state)
+			err = addAnnouncement(&plan, lost.Current(), state)
 		}
 		if trees = append(trees, history.Tree); err != nil {
 			return plan, err
@@ -91,19 +91,15 @@ func compareLedgers(abandoned []lostLedger, archive mergeTarget, choices merge.C
 	return plan, nil
 }
 
-// describeCoverage adds to plan the epochs of lost, and its announcement if other merges wait for that.
-func describeCoverage(plan *merge.Plan, lost, archive *ledger.State) error {
-	plan.CoveredEpochs = append(append(plan.CoveredEpochs, lost.Members.BaseEpochs...), lost.Header.Epoch)
+// addAnnouncement adds to plan the announcement of lost, if other merges wait for that.
+func addAnnouncement(plan *merge.Plan, lost, archive *ledger.State) error {
 	history, _, err := listUnmergedHashes(lost, archive, nil)
 	if err != nil {
 		return err
 	}
-	epoch, retirementErr := merge.FindLastRetirement(history)
-	isAnnounced, err := merge.IsAnnounced(archive.Table, lost.HeaderHash)
-	if epoch != 0 && !isAnnounced {
-		plan.Announcements = append(plan.Announcements, merge.HashAnnouncement(lost.HeaderHash))
-	}
-	return errors.Join(retirementErr, err)
+	marks, err := merge.ListAnnouncement(history, archive.Table)
+	plan.Announcements = append(plan.Announcements, marks...)
+	return err
 }
 
 // isLedgerRedundant guards the deletion of abandoned. Either target has merged it, and has skipped no file that this server can supply,
