@@ -10,9 +10,9 @@ SOAK_DIRECTORY ?= /var/tmp/mirrormesh-soak
 # Single-goroutine bulk tests are built only without the race detector, which slows them tenfold.
 UNRACED_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.Dir}}' $(PACKAGES) | while read -r package directory; do \
 	grep -qsE '^//go:build .*!race' "$$directory"/*_test.go && echo "$$package"; done)
-# The library's tests use the product's real timeouts, which expire while other packages saturate the processors.
-ISOLATED_PACKAGES = $(filter %/mirrormesh/client,$(shell go list $(PACKAGES)))
-CONCURRENT_PACKAGES = $(filter-out %/mirrormesh/client,$(shell go list $(PACKAGES)))
+# By default the race detector remaps the shadow memory of each allocation above 64 KiB. Every page of it then takes a copy-on-write
+# fault, which interrupts all processors that run the test, so tests got slower with more cores. See journal/race-detector-page-faults.md.
+test: export GORACE ?= clear_shadow_mmap_threshold=1099511627776 no_huge_pages_for_shadow=0
 # Each name ends with a release and its latest format.
 UPGRADE_TESTS := test-upgrade-3b09a2e-1 test-upgrade-420af68-2 test-upgrade-29ef398-3 test-upgrade-b6a80594-4
 GOLANGCI_LINT := .tools/golangci-lint
@@ -35,8 +35,7 @@ demo: build
 	bin/mirrormesh-testnet demo $(DEMO_FLAGS)
 
 test: build
-	$(if $(ISOLATED_PACKAGES),go test -race -shuffle=on -timeout 80m $(ISOLATED_PACKAGES))
-	$(if $(CONCURRENT_PACKAGES),go test -race -shuffle=on -timeout 80m $(CONCURRENT_PACKAGES))
+	go test -race -shuffle=on -timeout 80m $(PACKAGES)
 	$(if $(UNRACED_PACKAGES),go test -shuffle=on -timeout 80m $(UNRACED_PACKAGES))
 
 # Omits the race detector and the tests that start server processes. It does not shuffle, so Go caches each package's result.
