@@ -183,3 +183,11 @@ In seed 10301, up to 27 servers without a fault were unverified at once; in the 
 - **The reader's CPU time,** twice the peer's, with 4% more bytes received. That decides whether a starved machine falls behind.
 - **New clients.** Their first 30 s have 1.7 times the later p99, and a lookup is half of a typical read.
 - **Bytes.** Servers send 1.10 to 1.14 for each one delivered, against the peer's 1.05 to 1.06, both with headers.
+
+## The question for the fourth table
+
+What is the p99 on all 600 servers, on light and on loaded readers, beside the peer, and after the loss of the fastest tenth or a region? No run has had that size.
+It fits 500 machines if slower servers share them: a fast server has its own, and five others share one, each behind its own queue of `tc`. A tunnel takes most of a core at 160 MB/s, so more servers cannot share one.
+
+The split was fixed before the run: 220 machines for the servers, 271 readers with 4 vCPUs and 82 MB/s each, 6 for the Sybils and a coordinator. The loaded case uses every second reader.
+The peer runs as long as the mesh. The row "without starved readers" stays a diagnosis.
