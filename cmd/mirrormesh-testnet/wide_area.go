@@ -45,6 +45,7 @@ func addMeshFlags(flags *pflag.FlagSet, options *widearea.Options) func() error 
 	flags.Lookup("seed").Usage = "seed of the keys, and of the operators' regions and links"
 	flags.IntVar(&options.ReaderMachineCount, "reader-machines", 0, "number of machines that only read; 0 is 4 for 15 servers")
 	flags.IntVar(&options.SybilMachineCount, "sybil-machines", 0, "number of machines that share the Sybil servers")
+	flags.IntVar(&options.SharedMachineMbit, "shared-machine-mbit", 0, "servers with slower links share machines, up to about this sum of link rates; it needs root and tc")
 	return func() error {
 		defaultCount := max(options.ServerCount/serversPerOperator, min(options.ServerCount, minOperatorCount))
 		options.OperatorCount = cmp.Or(options.OperatorCount, defaultCount)

@@ -81,6 +81,7 @@ func addScenarioFlags(flags *pflag.FlagSet, s *widearea.Scenario) {
 	flags.BoolVar(&s.IsPeer, "peer", false, "read from nginx mirrors behind a redirector instead; nginx must be on PATH")
 	flags.BoolVar(&s.IsRecorded, "record", false, "run the recorder beside the load, and check its record")
 	flags.IntVar(&s.RecordedFileCount, "record-files", s.RecordedFileCount, "number of files that the recorder saves first and reads again at the end")
+	flags.IntVar(&s.ReaderStride, "reader-stride", s.ReaderStride, "only one of this many reader machines reads, so each carries that multiple of the load")
 	flags.BoolVar(&s.IsReadersOnly, "readers-only", false, "leave the servers' machines out, so that they can lose power")
 	flags.DurationVar(&s.SettleTimeout, "settle-timeout", s.SettleTimeout, "longest wait, before the run, until every server is verified")
 }

@@ -45,6 +45,13 @@ func newListeners(advertisedHost, listenHost, adminHost string, firstPort int) L
 	}
 }
 
+// GetPortRange returns the first and the last of the server's consecutive ports.
+func (l Listeners) GetPortRange() (firstPort, lastPort int) {
+	_, portText, _ := net.SplitHostPort(l.Public) // newListeners built the address.
+	firstPort, _ = strconv.Atoi(portText)
+	return firstPort, firstPort + portsPerServer - 1
+}
+
 // advertise returns the address under which other processes reach listenAddress.
 func (l Listeners) advertise(listenAddress string) string {
 	_, portText, _ := net.SplitHostPort(listenAddress) // newListeners built the address.

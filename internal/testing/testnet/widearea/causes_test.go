@@ -12,8 +12,9 @@ func TestLatencyIsSplitAlongThePieceThatArrivedLast(t *testing.T) {
 	r := &run{startTime: time.Unix(1e9, 0), faults: faultPlan{{Server: 0, Kind: faultPause, End: time.Hour}}}
 	r.state.Servers = make([]testnet.Server, 2)
 	for index, host := range []string{"paused", "near"} {
-		r.state.Servers[index].Listeners.Host, r.state.Servers[index].Region = host, testnet.RegionNames[0]
+		r.state.Servers[index].PublicURL, r.state.Servers[index].Region = "http://"+host, testnet.RegionNames[0]
 	}
+	r.serverIndexes = r.indexServers()
 	at := func(seconds time.Duration) time.Time { return r.startTime.Add(seconds * time.Second) }
 	paused, near := &schedule.Mirror{URL: "http://paused"}, &schedule.Mirror{URL: "http://near"}
 	actual := r.splitLatency(0, at(0), at(36), []schedule.RequestTrace{

@@ -13,11 +13,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 )
 
-// The roles of machines. That of a server's machine is "server-" and its link rate in Mbit/s.
+// The roles of machines. That of a machine with one server is "server-" and its link rate in Mbit/s.
 const (
 	roleCoordinator = "coordinator"
 	roleReader      = "reader"
 	roleSybil       = "sybil"
+	roleShared      = "server-shared"
 )
 
 // Machine is one host of a run.
@@ -25,18 +26,20 @@ type Machine struct {
 	Host   string `json:"host,omitempty"`
 	Role   string `json:"role"`
 	Region string `json:"region"`
-	// serverIndex is that of the honest server on the machine, or -1.
-	serverIndex int
+	// serverIndexes are those of the honest servers on the machine.
+	serverIndexes []int
 }
 
-// Layout selects the machines that run no honest server.
+// Layout selects the machines of a mesh.
 type Layout struct {
 	// ReaderMachineCount is 0 for 4 machines for every 15 servers.
 	ReaderMachineCount int
 	SybilMachineCount  int
+	// SharedMachineMbit lets the servers with slower links share machines, whose links add up to about that rate.
+	SharedMachineMbit int
 }
 
-// PlanMachines returns the coordinator, one machine for each honest server by region and link, the
+// PlanMachines returns the coordinator, the honest servers' machines by region and link, the
 // reader machines by region, and the machines that share the Sybils.
 func (l Layout) PlanMachines(topology testnet.Topology) ([]Machine, error) {
 	servers, err := testnet.PlanServers(topology)
@@ -51,20 +54,40 @@ func (l Layout) PlanMachines(topology testnet.Topology) ([]Machine, error) {
 	if l.SybilMachineCount < min(1, sybilCount) || l.SybilMachineCount > sybilCount {
 		return nil, fmt.Errorf("sybil-machines=%d must be from %d to %d", l.SybilMachineCount, min(1, sybilCount), sybilCount)
 	}
-	machines := []Machine{{Role: roleCoordinator, Region: testnet.RegionNames[0], serverIndex: -1}}
+	machines := []Machine{{Role: roleCoordinator, Region: testnet.RegionNames[0]}}
 	for _, region := range testnet.RegionNames {
-		for _, linkMbit := range testnet.LinkClassesMbit {
-			for index, server := range servers[:topology.ServerCount] {
-				if server.Region == region && server.LinkMbit == linkMbit {
-					machines = append(machines, Machine{Role: formatServerRole(linkMbit), Region: region, serverIndex: index})
-				}
+		machines = append(machines, l.planServerMachines(servers[:topology.ServerCount], region)...)
+	}
+	for region, count := range testnet.Apportion(readerCount, testnet.ReaderPercents, slices.Repeat([]int{1}, testnet.RegionCount)) {
+		machines = append(machines, slices.Repeat([]Machine{{Role: roleReader, Region: testnet.RegionNames[region]}}, count)...)
+	}
+	return append(machines, slices.Repeat([]Machine{{Role: roleSybil, Region: testnet.RegionNames[0]}}, l.SybilMachineCount)...), nil
+}
+
+// planServerMachines returns the shared machines of region, and then one for each of its other servers.
+func (l Layout) planServerMachines(servers []testnet.Server, region string) []Machine {
+	var dedicated, shared []Machine
+	var sharedIndexes []int
+	sharedMbit := 0
+	for _, linkMbit := range testnet.LinkClassesMbit {
+		for index, server := range servers {
+			switch {
+			case server.Region != region || server.LinkMbit != linkMbit:
+			case linkMbit < l.SharedMachineMbit:
+				sharedIndexes, sharedMbit = append(sharedIndexes, index), sharedMbit+linkMbit
+			default:
+				dedicated = append(dedicated, Machine{Role: formatServerRole(linkMbit), Region: region, serverIndexes: []int{index}})
 			}
 		}
 	}
-	for region, count := range testnet.Apportion(readerCount, testnet.ReaderPercents, slices.Repeat([]int{1}, testnet.RegionCount)) {
-		machines = append(machines, slices.Repeat([]Machine{{Role: roleReader, Region: testnet.RegionNames[region], serverIndex: -1}}, count)...)
+	for ; sharedMbit > 0; sharedMbit -= l.SharedMachineMbit {
+		shared = append(shared, Machine{Role: roleShared, Region: region})
 	}
-	return append(machines, slices.Repeat([]Machine{{Role: roleSybil, Region: testnet.RegionNames[0], serverIndex: -1}}, l.SybilMachineCount)...), nil
+	for position, index := range sharedIndexes {
+		machine := &shared[position%len(shared)]
+		machine.serverIndexes = append(machine.serverIndexes, index)
+	}
+	return append(shared, dedicated...)
 }
 
 func formatServerRole(linkMbit int) string { return fmt.Sprintf("server-%d", linkMbit) }
@@ -74,9 +97,10 @@ func listServerHosts(topology testnet.Topology, machines []Machine) []string {
 	hosts := make([]string, topology.ServerCount)
 	var sybilHosts []string
 	for _, machine := range machines {
-		if machine.serverIndex >= 0 {
-			hosts[machine.serverIndex] = machine.Host
-		} else if machine.Role == roleSybil {
+		for _, index := range machine.serverIndexes {
+			hosts[index] = machine.Host
+		}
+		if machine.Role == roleSybil {
 			sybilHosts = append(sybilHosts, machine.Host)
 		}
 	}
@@ -94,8 +118,9 @@ type readerGroup struct {
 	share float64
 }
 
-// listReaderGroups returns the groups of this machine. An emulated mesh has one for each region.
-func (m *Mesh) listReaderGroups() (groups []readerGroup) {
+// listReaderGroups returns the groups of this machine, if the first of every stride reader machines of a region reads.
+// An emulated mesh has one for each region.
+func (m *Mesh) listReaderGroups(stride int) (groups []readerGroup) {
 	for region, name := range testnet.RegionNames {
 		share := float64(testnet.ReaderPercents[region]) / 100
 		if m.isEmulated() {
@@ -103,9 +128,13 @@ func (m *Mesh) listReaderGroups() (groups []readerGroup) {
 			continue
 		}
 		var indexes []int
+		readerCount := 0
 		for index, machine := range m.Machines {
 			if machine.Role == roleReader && machine.Region == name {
-				indexes = append(indexes, index)
+				if readerCount%stride == 0 {
+					indexes = append(indexes, index)
+				}
+				readerCount++
 			}
 		}
 		if slices.Contains(indexes, m.MachineIndex) {

@@ -71,6 +71,9 @@ func Up(ctx context.Context, options Options, progress io.Writer) (*Mesh, error)
 	if err == nil {
 		err = m.writeState()
 	}
+	if err == nil && m.isShared() {
+		err = m.limitSharedLinks(ctx)
+	}
 	if err == nil && !options.FromInit {
 		err = m.populateServers(ctx, options, publishTime)
 		m.logProgress("populated this machine in %.1f s", time.Since(publishTime).Seconds())

@@ -89,9 +89,12 @@ func (r *run) readCountersAt(ctx context.Context, offset time.Duration) (counter
 	}
 	own, ownErr := testnet.ReadUsage(os.Getpid())
 	counters.ownCPUTime = own.CPUTime
-	if r.isEmulated() {
+	switch {
+	case r.isEmulated():
 		counters.Counters, err = emulator.FetchCounters(ctx, r.state)
-	} else {
+	case r.isShared():
+		counters.SentBytes, err = r.readSharedLinkBytes(ctx)
+	default:
 		counters.Counters, err = r.readInterfaceCounters(system)
 	}
 	return counters, errors.Join(err, ownErr)
@@ -99,7 +102,7 @@ func (r *run) readCountersAt(ctx context.Context, offset time.Duration) (counter
 
 // readInterfaceCounters counts packet headers, and packets that the link later drops.
 func (r *run) readInterfaceCounters(system procfs.FS) (emulator.Counters, error) {
-	name, nameErr := findInterface(r.Machines[(r.MachineIndex+1)%len(r.Machines)].Host)
+	name, nameErr := r.findInterface()
 	interfaces, err := system.NetDev()
 	counters := emulator.Counters{SentBytes: map[string]int64{}}
 	for _, server := range r.state.Select(isLocalAndHonest) {
@@ -111,9 +114,9 @@ func (r *run) readInterfaceCounters(system procfs.FS) (emulator.Counters, error)
 	return counters, errors.Join(nameErr, err)
 }
 
-// findInterface returns the name of the interface that has this machine's source address toward host. It sends nothing.
-func findInterface(host string) (string, error) {
-	socket, err := net.Dial("udp", net.JoinHostPort(host, barrierPort))
+// findInterface returns the name of the interface that has this machine's source address toward the next machine. It sends nothing.
+func (m *Mesh) findInterface() (string, error) {
+	socket, err := net.Dial("udp", net.JoinHostPort(m.Machines[(m.MachineIndex+1)%len(m.Machines)].Host, barrierPort))
 	if err != nil {
 		return "", err
 	}

@@ -40,9 +40,9 @@ client_body_temp_path temporary; proxy_temp_path temporary; fastcgi_temp_path te
 // startPeer starts nginx with a mirror for each local server and, on the coordinator, the redirector.
 func (r *run) startPeer(ctx context.Context) (stop func() error, err error) {
 	directory := filepath.Join(r.network.Directory(), "peer")
-	sites := map[string]string{}
+	sites := map[peerSite]string{}
 	for _, server := range r.state.Select(isLocalAndHonest) {
-		sites[server.Listeners.Host] = "root files;"
+		sites[r.findMirrorSite(server)] = "root files;"
 	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
@@ -56,14 +56,15 @@ func (r *run) startPeer(ctx context.Context) (stop func() error, err error) {
 	if r.IsCoordinator() {
 		for _, region := range testnet.RegionNames {
 			configuration += r.formatMirrorChoice(region)
-			sites[r.findRedirectorHost()] += fmt.Sprintf("location ~ ^/%s(/.*)$ { return 302 $mirror_%[1]s$1; }\n", region)
+			sites[r.findRedirectorSite()] += fmt.Sprintf("location ~ ^/%s(/.*)$ { return 302 $mirror_%[1]s$1; }\n", region)
 		}
 	}
 	if len(sites) == 0 {
 		return func() error { return nil }, nil
 	}
-	for host, directives := range sites {
-		listen := fmt.Sprintf("listen %s:%d backlog=4096", selectListenHost(host), emulator.SparePort)
+	for site, directives := range sites {
+		host := site.host
+		listen := fmt.Sprintf("listen %s:%d backlog=4096", selectListenHost(host), site.port)
 		if r.state.AuthorityFile != "" {
 			listen += fmt.Sprintf(" ssl; ssl_certificate %s.pem; ssl_certificate_key %[1]s.pem", host)
 			if err := r.state.WriteCertificate(filepath.Join(directory, host+".pem"), host); err != nil {
@@ -124,25 +125,40 @@ func (r *run) formatMirrorChoice(region string) string {
 		cumulativeMbit += mirror.LinkMbit
 		bound := 10_000 * cumulativeMbit / totalMbit
 		if bound > previousBound {
-			fmt.Fprintf(&text, "%.2f%% %s;\n", float64(bound-previousBound)/100, r.formatPeerURL(mirror.Listeners.Host))
+			fmt.Fprintf(&text, "%.2f%% %s;\n", float64(bound-previousBound)/100, r.formatPeerURL(r.findMirrorSite(mirror)))
 		}
 		previousBound = bound
 	}
-	fmt.Fprintf(&text, "* %s;\n}\n", r.formatPeerURL(mirrors[0].Listeners.Host))
+	fmt.Fprintf(&text, "* %s;\n}\n", r.formatPeerURL(r.findMirrorSite(mirrors[0])))
 	return text.String()
 }
 
-func (r *run) findRedirectorHost() string {
-	if r.isEmulated() {
-		return r.state.EmulatorAddress().String()
-	}
-	return r.Machines[0].Host
+// peerSite is a listener of nginx.
+type peerSite struct {
+	host string
+	port int
 }
 
-func (r *run) formatPeerURL(host string) string {
+func (r *run) findRedirectorSite() peerSite {
+	if r.isEmulated() {
+		return peerSite{r.state.EmulatorAddress().String(), emulator.SparePort}
+	}
+	return peerSite{r.Machines[0].Host, emulator.SparePort}
+}
+
+// findMirrorSite returns a listener that shares the link of server. Across machines, it has the port that only a cheat uses.
+func (r *run) findMirrorSite(server testnet.Server) peerSite {
+	if r.isEmulated() {
+		return peerSite{server.Listeners.Host, emulator.SparePort}
+	}
+	_, lastPort := server.Listeners.GetPortRange()
+	return peerSite{server.Listeners.Host, lastPort}
+}
+
+func (r *run) formatPeerURL(site peerSite) string {
 	first := &r.state.Servers[0]
 	scheme, _, _ := strings.Cut(first.PublicURL, ":")
-	return scheme + "://" + net.JoinHostPort(host, strconv.Itoa(emulator.SparePort+first.Listeners.PortOffset))
+	return scheme + "://" + net.JoinHostPort(site.host, strconv.Itoa(site.port+first.Listeners.PortOffset))
 }
 
 func (r *run) writeSparseFiles(directory string) error {

@@ -40,7 +40,7 @@ func TestMachinesTogetherOfferTheReferenceLoad(t *testing.T) {
 	var counts, byteCounts [kindCount]float64
 	var firstRankCount, europeCount float64
 	for index := range machines {
-		for _, group := range (&Mesh{Machines: machines, MachineIndex: index}).listReaderGroups() {
+		for _, group := range (&Mesh{Machines: machines, MachineIndex: index}).listReaderGroups(2) {
 			for _, read := range scenario.drawTrace(ranks, servers, group) {
 				counts[read.kind]++
 				byteCounts[read.kind] += float64(read.length)
@@ -60,6 +60,29 @@ func TestMachinesTogetherOfferTheReferenceLoad(t *testing.T) {
 	checkNear(t, "share of rank 1", firstRankCount/readCount, 0.0537, 0.05)
 	checkNear(t, "share of the live links", byteCounts[kindWarm]/0.96/(0.9*capacityBytes), 0.5, 0.07)
 	checkNear(t, "crowd's share of all links", byteCounts[kindCrowd]/capacityBytes, 0.25, 0.1)
+}
+
+func TestSharedMachinesHoldEachSlowerServerOnceInItsRegion(t *testing.T) {
+	machines, err := Layout{SharedMachineMbit: 1600}.PlanMachines(quarterScale)
+	require.NoError(t, err)
+	servers := planQuarterScale(t)
+	var indexes []int
+	for _, machine := range machines {
+		totalMbit := 0
+		for _, index := range machine.serverIndexes {
+			if server := servers[index]; server.Region != machine.Region || (server.LinkMbit < 1600) != (machine.Role == roleShared) {
+				t.Errorf("region=%s linkMbit=%d is on machine %+v", server.Region, server.LinkMbit, machine)
+			}
+			totalMbit += servers[index].LinkMbit
+		}
+		if totalMbit > 2100 || (machine.Role == roleShared && totalMbit < 1000) {
+			t.Errorf("totalMbit=%d on machine %+v, expected 1000 to 2100", totalMbit, machine)
+		}
+		indexes = append(indexes, machine.serverIndexes...)
+	}
+	if distinctCount := len(slices.Compact(slices.Sorted(slices.Values(indexes)))); len(indexes) != len(servers) || distinctCount != len(servers) {
+		t.Errorf("the machines have %d servers with distinctCount=%d, expected %d", len(indexes), distinctCount, len(servers))
+	}
 }
 
 func TestFaultsKeepTheirFractionsWhileTheOfflineServersChange(t *testing.T) {

@@ -79,7 +79,7 @@ func (g *readers) performRead(ctx context.Context, index int, read request) (mir
 	switch {
 	case g.IsPeer:
 		checker.keystream = nil
-		url := fmt.Sprintf("%s/%s/%s", g.formatPeerURL(g.findRedirectorHost()), testnet.RegionNames[g.group.region], read.file.Path)
+		url := fmt.Sprintf("%s/%s/%s", g.formatPeerURL(g.findRedirectorSite()), testnet.RegionNames[g.group.region], read.file.Path)
 		mirrorURL, err = g.fetchPlain(ctx, g.httpClients[readerIndex], url, read.formatRange(), checker)
 	case read.kind == kindPlain:
 		url := g.selectPlainMirror(index, read.offset).PublicURL + "/files/" + read.file.Path

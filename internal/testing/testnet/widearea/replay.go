@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/url"
-	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
@@ -110,10 +108,26 @@ func (r *run) replayRequests(ctx context.Context, region int, requests []request
 
 // findServerIndex returns the index of the server at rawURL, or -1.
 func (r *run) findServerIndex(rawURL string) int {
-	parsed, err := url.Parse(rawURL)
-	if err != nil {
-		return -1
+	if index, ok := r.serverIndexes[findURLHost(rawURL)]; ok {
+		return index
 	}
-	host := parsed.Hostname()
-	return slices.IndexFunc(r.state.Servers, func(server testnet.Server) bool { return server.Listeners.Host == host })
+	return -1
+}
+
+// indexServers returns each server's index, by the host and port at which the run reads from it.
+func (r *run) indexServers() map[string]int {
+	indexes := map[string]int{}
+	for index, server := range r.state.Servers {
+		if r.IsPeer {
+			server.PublicURL = r.formatPeerURL(r.findMirrorSite(server))
+		}
+		indexes[findURLHost(server.PublicURL)] = index
+	}
+	return indexes
+}
+
+func findURLHost(rawURL string) string {
+	_, rest, _ := strings.Cut(rawURL, "://")
+	host, _, _ := strings.Cut(rest, "/")
+	return host
 }

@@ -124,6 +124,8 @@ func (r *Report) writePhases(table io.Writer, reads sampleSet) {
 	writeLatencyRow(table, " after 30 s", reads.selectInterval(firstPhase, s.Duration))
 	if s.Event != "" {
 		writeLatencyRow(table, " 30 s to event", reads.selectInterval(firstPhase, s.EventStart))
+		writeLatencyRow(table, " before the event", reads.selectInterval(0, s.EventStart))
+		writeLatencyRow(table, " event's first 10 s", reads.selectInterval(s.EventStart, s.EventStart+window))
 		writeLatencyRow(table, " event", reads.selectInterval(s.EventStart, s.getEventEnd()))
 		writeLatencyRow(table, " event from 15 s", reads.selectInterval(s.EventStart+crowdSpreadTime, s.getEventEnd()))
 		writeLatencyRow(table, " from 10 s after it", reads.selectInterval(s.getEventEnd()+window, s.Duration))

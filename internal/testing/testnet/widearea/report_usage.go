@@ -44,12 +44,15 @@ func (r *Report) writeMachines(table io.Writer) {
 		machineCPU, processCPU, link, memory []float64
 		phases                               []phase
 	}
-	roles := []string{roleCoordinator, roleReader, roleSybil}
+	roles := []string{roleCoordinator, roleReader, roleSybil, roleShared}
 	for _, linkMbit := range testnet.LinkClassesMbit {
 		roles = append(roles, formatServerRole(linkMbit))
 	}
 	rows, duration := make([]columns, len(roles)), r.scenario.Duration
 	for _, result := range r.results {
+		if result.Machine.Role == roleReader && len(result.Samples) == 0 {
+			continue
+		}
 		row := &rows[slices.Index(roles, result.Machine.Role)]
 		reads := result.findPhase(phaseReads)
 		row.machineCPU, row.phases = append(row.machineCPU, 100*reads.computeBusyFraction()), append(row.phases, reads)

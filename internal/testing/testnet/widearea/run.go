@@ -43,6 +43,8 @@ type run struct {
 	archive   *client.Archive
 	traces    map[readerGroup][]request
 	startTime time.Time
+	// serverIndexes is the result of [run.indexServers].
+	serverIndexes map[string]int
 	// markedCounts becomes Result.MarkedCounts.
 	markedCounts [kindSave]atomic.Int64
 }
@@ -106,7 +108,7 @@ func (m *Mesh) Run(ctx context.Context, scenario Scenario, outputDirectory strin
 }
 
 func (r *run) planLoad() error {
-	r.faults = r.drawFaults(r.state.Servers)
+	r.serverIndexes, r.faults = r.indexServers(), r.drawFaults(r.state.Servers)
 	if r.IsPeer {
 		r.faults = convertToPeerFaults(r.faults)
 	}
@@ -114,7 +116,7 @@ func (r *run) planLoad() error {
 	for _, fault := range r.faults {
 		r.isCheat[fault.Server] = r.isCheat[fault.Server] || fault.Kind == faultCheat
 	}
-	groups := r.listReaderGroups()
+	groups := r.listReaderGroups(r.ReaderStride)
 	if len(groups) == 0 {
 		return nil
 	}

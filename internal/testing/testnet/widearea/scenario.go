@@ -77,6 +77,8 @@ type Scenario struct {
 	IsRecorded bool
 	// RecordedFileCount files are saved by the recorder before the load, and all read again after it.
 	RecordedFileCount int
+	// Only the first of every ReaderStride reader machines of a region reads.
+	ReaderStride int
 	// IsReadersOnly leaves the servers' machines out of the run, so that they can lose power during it.
 	IsReadersOnly bool
 	// SettleTimeout bounds the wait, before the run, until every honest server is verified.
@@ -91,7 +93,7 @@ func DefaultScenario() Scenario {
 		OfflineFraction: 0.1, CheatFraction: 0.05, SybilKind: "withhold-gossip", SavesPerSecond: 2,
 		CheatKinds: []string{"wrong-bytes-selective", "trickled-bytes-readers", "wrong-bytes-readers", "drop-files-silent", "truncated-bytes-readers"},
 		EventStart: 45 * time.Second, CrowdFileBytes: 64 << 20, BurstMultiple: 3, LostRegion: "asia",
-		RecordedFileCount: 64, SettleTimeout: 2 * time.Minute,
+		RecordedFileCount: 64, ReaderStride: 1, SettleTimeout: 2 * time.Minute,
 	}
 }
 
@@ -112,6 +114,7 @@ func (s Scenario) Validate() error {
 		{"offline", s.OfflineFraction, 0, 0.3},
 		{"cheating", s.CheatFraction, 0, 0.3},
 		{"record-files", float64(s.RecordedFileCount), 1, recorder.MaxFileCount},
+		{"reader-stride", float64(s.ReaderStride), 1, maxRateMultiple},
 		{"saves", s.SavesPerSecond, 0, 100},
 		{"event-duration, in seconds,", s.EventDuration.Seconds(), 0, s.Duration.Seconds()},
 		{"crowd-bytes", float64(s.CrowdFileBytes), meanFileBytes, maxCrowdFileBytes},
