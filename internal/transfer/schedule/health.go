@@ -65,7 +65,7 @@ type Probe struct {
 	// NeedsConnection means that any idle connection to the server may be dead.
 	NeedsConnection bool
 	server          *server
-	suspects        *suspectTable
+	scheduler       *Scheduler
 	// windowBytes is the TCP window of a new connection.
 	windowBytes int64
 }
@@ -110,7 +110,7 @@ func (s *Scheduler) appendProbe(probes []Probe, now time.Time, target *server, i
 	timeout := max(minProbeTimeout, unresponsiveFactor*s.computeResponseTimeout(target, true))
 	return append(probes, Probe{
 		URL: target.url, Timeout: min(timeout, s.config.StallTimeout), NeedsConnection: target.isDown() || len(target.idle) == 0,
-		server: target, suspects: &s.suspects, windowBytes: s.initialWindowBytes,
+		server: target, scheduler: s, windowBytes: s.initialWindowBytes,
 	})
 }
 
@@ -126,11 +126,14 @@ func (p Probe) Finish(now time.Time, result Result) {
 		}
 	}
 	if result.Outcome == Delivered || (!target.isDown() && !target.respondedAt.Before(target.probedAt)) {
-		target.failure = nil
+		wasDown := target.isDown()
+		if target.failure = nil; wasDown {
+			p.scheduler.recordReturn(now, target)
+		}
 		return
 	}
 	target.recordFailure(now, target.probedAt, result)
-	p.suspects.recordFailure(now, target)
+	p.scheduler.suspects.recordFailure(now, target)
 	target.nextProbeAt = now.Add(min(max(now.Sub(target.downSince)/4, minProbeInterval), maxProbeInterval))
 }
 

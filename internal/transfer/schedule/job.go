@@ -149,6 +149,8 @@ type Job struct {
 	// releasedAt is zero until the job of a batch has returned its parts.
 	releasedAt time.Time
 
+	parking
+
 	// isCheck marks a job of the [congestionCheck].
 	isCheck                                 bool
 	queueIndex                              int
@@ -197,6 +199,7 @@ func (j *Job) Close(now time.Time) {
 		heap.Remove(&selectLane(j).waiting, j.queueIndex)
 	}
 	j.scheduler.releaseWindow(now, j, j.windowShare)
+	j.leaveOutage(now)
 }
 
 // ListFailures describes each candidate that has failed, is down or has not finished. limitError,

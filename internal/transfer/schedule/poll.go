@@ -40,6 +40,9 @@ func (j *Job) Poll(now time.Time) Step {
 	if j.task.Read.refusal != nil {
 		return Step{State: Exhausted}
 	}
+	if j.staysParked(now) {
+		return Step{State: Waiting, WakeAt: j.parkedUntil}
+	}
 	j.scheduler.link.delay.expire(now)
 	j.scheduler.link.loss.expire(now)
 	j.scheduler.admitJobs(now, j)
@@ -63,6 +66,9 @@ func (j *Job) Poll(now time.Time) Step {
 		step.WakeAt = minTime(step.WakeAt, now.Add(max(now.Sub(j.admittedAt)/8, minPollInterval)))
 	}
 	j.expireShare(now, &step)
+	if j.updateProber(now, step.State); j.isParked {
+		step.WakeAt = j.parkedUntil
+	}
 	return step
 }
 
@@ -117,7 +123,7 @@ func (j *Job) startAttempts(now time.Time, outlook *forecast, step *Step) {
 	}
 	if isStuck && j.task.hasParts {
 		j.releaseBatch(now)
-	} else if isStuck {
+	} else if isStuck && !j.handleOutage(now, step) {
 		j.handleNoCandidate(now, outlook, step)
 	}
 }

@@ -87,6 +87,7 @@ type Scheduler struct {
 	queue      queue
 	bulk       bulkWindow
 	congestion congestion
+	outage     outage
 	searches   searchTable
 	spreads    spreadTable
 	suspects   suspectTable

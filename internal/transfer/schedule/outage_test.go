@@ -1,0 +1,165 @@
+package schedule
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+)
+
+const outageServerCount, outageHolderCount = 60, 7
+
+// outageMesh runs jobs in steps of testRoundTrip against servers whose outcome is a function of time.
+type outageMesh struct {
+	*fixture
+	startedAt  time.Time
+	mirrors    []Mirror
+	getOutcome func(elapsed time.Duration, url string) Outcome
+	reads      []*outageRead
+	// pending holds the responses of the next step.
+	pending                                 []func()
+	pollCount, locateCount, maxRunningCount int
+}
+
+type outageRead struct {
+	job                        *Job
+	wakeAt, startedAt, endedAt time.Time
+	state                      State
+}
+
+func newOutageMesh(getOutcome func(time.Duration, string) Outcome) *outageMesh {
+	f := newFixture()
+	f.config.StallTimeout = 10 * time.Second
+	return &outageMesh{fixture: f, startedAt: f.now, mirrors: newMirrors("a", outageServerCount), getOutcome: getOutcome}
+}
+
+func (m *outageMesh) startRead(firstHolderIndex int) *outageRead {
+	read := &outageRead{startedAt: m.now}
+	task := Task{Object: content.ID{1, byte(len(m.reads)), byte(len(m.reads) >> 8)}, ByteCount: 1000, Waits: true, CanLocate: true}
+	task.Wake = func() { read.wakeAt = m.now }
+	read.job = m.StartJob(m.now, task, m.mirrors[firstHolderIndex:firstHolderIndex+outageHolderCount])
+	m.reads = append(m.reads, read)
+	return read
+}
+
+func (m *outageMesh) getResult(url string) Result {
+	if outcome := m.getOutcome(m.now.Sub(m.startedAt), url); outcome != Delivered {
+		return Result{Outcome: outcome, Err: errTest}
+	}
+	return Result{}
+}
+
+// run starts readsPerStep reads in each step of duration.
+func (m *outageMesh) run(duration time.Duration, readsPerStep int) {
+	for end := m.now.Add(duration); m.now.Before(end); m.advance(testRoundTrip) {
+		responses := m.pending
+		m.pending = nil
+		for _, respond := range responses {
+			respond()
+		}
+		for range readsPerStep {
+			m.startRead(len(m.reads) % (outageServerCount - outageHolderCount))
+		}
+		for _, read := range m.reads {
+			if read.endedAt.IsZero() && !read.wakeAt.After(m.now) {
+				m.pollRead(read)
+			}
+		}
+		for _, known := range m.servers {
+			m.maxRunningCount = max(m.maxRunningCount, known.runningCount)
+		}
+	}
+}
+
+func (m *outageMesh) pollRead(read *outageRead) {
+	step := read.job.Poll(m.now)
+	m.pollCount++
+	read.wakeAt, read.state = step.WakeAt, step.State
+	for _, probe := range step.Probes {
+		m.pending = append(m.pending, func() { probe.Finish(m.now, m.getResult(probe.URL)) })
+	}
+	for _, attempt := range step.Start {
+		m.pending = append(m.pending, func() {
+			result := m.getResult(attempt.Mirror.URL)
+			if result.Outcome == Delivered {
+				attempt.RecordHeader(m.now, Header{})
+				attempt.RecordBytes(m.now, 1000, 1000)
+			}
+			attempt.Finish(m.now, result)
+		})
+	}
+	if step.Locate != Listed {
+		m.locateCount++
+		m.pending = append(m.pending, func() { read.job.AddMirrors(step.Locate, map[Stage][]Mirror{Searched: m.mirrors}[step.Locate]) })
+	}
+	if step.State == Complete || step.State == Exhausted {
+		read.endedAt = m.now
+		read.job.Close(m.now)
+	}
+}
+
+func requireReadsEnded(t *testing.T, reads []*outageRead, expected State, maxDuration time.Duration) {
+	t.Helper()
+	for index, read := range reads {
+		if duration := read.endedAt.Sub(read.startedAt); read.state != expected || duration > maxDuration {
+			t.Fatalf("read %d has state=%d after duration=%v, expected state=%d within %v", index, read.state, duration, expected, maxDuration)
+		}
+	}
+}
+
+func TestReadsOfAnUnreachableMeshFailWithOneSearch(t *testing.T) {
+	for outcome, maxDuration := range map[Outcome]time.Duration{Failed: time.Second, NotReady: maxNotReadyWait + time.Second} {
+		t.Run(fmt.Sprint("outcome=", outcome), func(t *testing.T) {
+			m := newOutageMesh(func(time.Duration, string) Outcome { return outcome })
+			m.run(time.Second, 1)
+			m.run(2*maxNotReadyWait, 0)
+			m.reads, m.pollCount, m.locateCount = nil, 0, 0
+			m.run(4*time.Second, 10)
+			m.run(maxDuration, 0)
+			requireReadsEnded(t, m.reads, Exhausted, maxDuration)
+			if m.pollCount > 3*len(m.reads) || m.locateCount > len(m.reads)/20 {
+				t.Errorf("readCount=%d needed pollCount=%d and locateCount=%d, expected at most 3 and 0.05 for each", len(m.reads), m.pollCount, m.locateCount)
+			}
+		})
+	}
+}
+
+func TestWaitingReadsResumeWithTheirHolders(t *testing.T) {
+	const firstReturn, returnInterval = 4 * time.Second, 30 * time.Millisecond
+	var m *outageMesh
+	m = newOutageMesh(func(elapsed time.Duration, url string) Outcome {
+		if index := slices.IndexFunc(m.mirrors, func(mirror Mirror) bool { return mirror.URL == url }); elapsed < firstReturn+time.Duration(index)*returnInterval {
+			return NotReady
+		}
+		return Delivered
+	})
+	m.run(time.Second, 1)
+	earlyCount := len(m.reads)
+	m.pollCount, m.locateCount = 0, 0
+	m.run(3*time.Second, 20)
+	m.run(outageServerCount*returnInterval+time.Second, 0)
+	requireReadsEnded(t, m.reads[earlyCount:], Complete, time.Hour)
+	if m.pollCount > 5*len(m.reads) || m.locateCount > len(m.reads)/10 || m.maxRunningCount > 2*maxResumeLimit {
+		t.Errorf("readCount=%d needed pollCount=%d, locateCount=%d and runningCount=%d at one server, expected at most 5 and 0.1 for each, and %d",
+			len(m.reads), m.pollCount, m.locateCount, m.maxRunningCount, 2*maxResumeLimit)
+	}
+}
+
+// The prober's search must not stand for that of another read while servers answer, as in a partition.
+func TestReadsWithoutHoldersSearchWhileOtherServersAnswer(t *testing.T) {
+	m := newOutageMesh(func(_ time.Duration, url string) Outcome {
+		if len(url) == len("http://a0") {
+			return Failed
+		}
+		return Delivered
+	})
+	for range 3 {
+		for range 20 {
+			m.startRead(0)
+		}
+		m.run(time.Second, 0)
+	}
+	requireReadsEnded(t, m.reads, Complete, minOutageDuration/2)
+}
