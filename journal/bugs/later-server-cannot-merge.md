@@ -5,8 +5,8 @@
 **Cause.** Peers refuse a key that the new generation has never had, and a plan needs the archive's manifest. The manual had no way on.
 
 **Fix.** Only of the procedure: the server joins again under a new key with its present data directory, which keeps the abandoned ledger. The manual and the state's remedy say so.
-The server still does not notice the recovery by itself.
+It has since [learned of the recovery by itself](later-server-misses-recovery.md).
 
-**Test.** A copy of the tester's script with those steps merged all 5 files. `TestKnownIssueServerAdmittedInLostEpochsMissesTheRecovery` shows what is left.
+**Test.** A copy of the tester's script with those steps merged all 5 files.
 
 **Cost.** A new admission.

@@ -1,13 +1,9 @@
 package walkthrough
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
-)
-
-// A mirror of the restored membership follows within seconds of its start.
-func TestKnownIssueServerAdmittedInLostEpochsMissesTheRecovery(t *testing.T) {
+// No server of the archive has the mirror's key, so none answers it.
+func TestServerAdmittedInLostEpochsFollowsTheRecovery(t *testing.T) {
 	t.Parallel()
 	owning := loadManual(t, "docs/manual/owning.md")
 	owner := createArchive(t, owning)
@@ -29,12 +25,7 @@ func TestKnownIssueServerAdmittedInLostEpochsMissesTheRecovery(t *testing.T) {
 	owner.waitUntil("curl --fail http://127.0.0.1:8472/healthz")
 	owner.runScript("mirrormesh recover --key admin.key", "Started at epoch 1000000000000")
 	mirror.startServer()
-	mirror.waitUntil("curl --fail http://127.0.0.1:8472/healthz")
-
-	_, err := mirror.tryScript(`for attempt in $(seq 15); do
-	if ls -d /etc/mirrormesh/data/ledger.abandoned-* || grep halting server.log; then exit 0; fi
-	sleep 1
-done
-exit 1`)
-	knownissue.ExpectFailure(t, err == nil, "the mirror has neither abandoned its ledger nor halted within 15 s")
+	mirror.waitUntil("ls -d /etc/mirrormesh/data/ledger.abandoned-*")
+	mirror.waitUntil("curl http://127.0.0.1:8472/readyz | grep not_admitted")
+	mirror.waitUntil("! curl --fail http://127.0.0.1:8470/files/lost")
 }

@@ -75,6 +75,7 @@ func (s *Service) buildPosition(state *ledger.State) certificate.Position {
 func (s *Service) ComparePeer(ctx context.Context, peer signing.PublicKey) {
 	s.comparisonCount.Add(1)
 	defer s.comparisonCount.Add(-1)
+	s.sendRecoveryNotice(ctx, peer)
 	if provenEpoch := s.compareHistories(ctx, peer); provenEpoch > 0 {
 		s.Notify(peer, provenEpoch)
 		s.awaitClaim(ctx, provenEpoch)

@@ -25,6 +25,7 @@ const (
 	ancestorsMethod   = "catchup.ancestors/1"   // ancestorsRequest -> array of header hashes
 	certificateMethod = "catchup.certificate/1" // epoch -> certificate.Certificate
 	haltedMethod      = "catchup.halted/1"      // status -> no payload
+	recoveredMethod   = "catchup.recovered/1"   // certificate.Chain -> no payload
 	locateMethod      = "catchup.locate/1"      // protocol.Digest -> a live path, or the empty string
 )
 
@@ -76,6 +77,7 @@ func (s *Service) registerHandlers() {
 	})
 	registerHandler(s.network, certificateMethod, transport.PriorityBulk, s.ledger.Certificate)
 	s.network.Handle(haltedMethod, transport.Options{MaxBytes: maxRequestBytes, Priority: transport.PriorityNormal}, s.serveHaltNotice)
+	s.network.Handle(recoveredMethod, transport.Options{MaxBytes: maxRecoveryNoticeBytes, Priority: transport.PriorityBulk}, s.serveRecoveryNotice)
 	registerHandler(s.network, locateMethod, transport.PriorityNormal, s.serveLocation)
 }
 
