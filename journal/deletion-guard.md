@@ -27,4 +27,4 @@ Three tests had required that a later orphan goes at once beside an abandoned le
 
 Purges do not wait 30 days. One of the current generation is later than every lost save, and always applies. An earlier one waits only for an abandoned ledger or a later pin.
 
-**Left.** A holder without the lost epoch may delete its copy once the retention period has passed since the recovery.
+A holder without the lost epoch now [waits for the merge](bugs/holder-without-the-epoch-deletes-lost-file.md), however long that takes.

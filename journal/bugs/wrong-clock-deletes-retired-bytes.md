@@ -7,7 +7,7 @@
 **Fix.** Two voters date a header by the later clock in every archive. A sole voter has no second clock, so a deletion also needs a quarter of the idle epochs of one retention period, 10,800 by default. That also covers a clock that is ahead.
 Rejected: the latest time of any earlier header, which one clock that is years ahead would make permanent, and the local time of the import, which is just as wrong on a sole server.
 
-**Limit.** A sole voter that certifies 10,800 epochs while its clock has jumped by over 30 days still deletes early.
+A [busy sole voter](busy-sole-voter-ends-retention.md) needed a further fix.
 
 **Tests.** `TestClocksAloneDeleteNoRetiredObject`, and a case of `TestHeaderTimeOfOneOrTwoVoters`. Three older tests of retention now certify those epochs or need none, so that they still test the clocks.
 

@@ -226,6 +226,7 @@ func (n *node) finishRecovery(ctx context.Context, s *Services) error {
 	var releaser sync.WaitGroup
 	defer releaser.Wait()
 	releaser.Go(func() { n.abandoned.releaseWhenMerged(ctx, s.getMergeTarget(), s.Holdings) })
+	releaser.Go(func() { s.mergeSurvey.run(ctx) })
 	// A further certificate shows that a quorum has the ledger's epoch, and no later one.
 	for s.Ledger.WaitForEpoch(ctx, s.Ledger.Current().Header.Epoch+1) == nil && !n.deleteDamagedLedgers(ctx, s) {
 		_ = wakeup.Sleep(ctx, firstLedgerRetryDelay)

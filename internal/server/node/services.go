@@ -67,6 +67,7 @@ type Services struct {
 
 	transport    *transport.Transport
 	violations   *violation.Monitor
+	mergeSurvey  *mergeSurvey
 	auditorInbox *auditor.Inbox
 	routes       *http.ServeMux
 	downloader   *download.Downloader
@@ -180,6 +181,11 @@ func (n *node) buildStorage(s *Services) (err error) {
 		UsageFile: filepath.Join(n.config.DataDirectory, "bandwidth.json"), Logger: n.logger, Metrics: s.metrics,
 	})
 	s.inbound = inbound.NewLimiter(int64(storage.ReceiveBytesPerSecond))
+	s.mergeSurvey = &mergeSurvey{
+		self: n.key.Public(), ledger: s.Ledger, network: s.Network, path: filepath.Join(n.config.DataDirectory, mergedGenerationFileName), logger: n.logger,
+		hasLostHistory: func() bool { return s.Catchup.CheckHalted() != nil || n.abandoned.exist() },
+	}
+	s.mergeSurvey.register()
 	s.Holdings, err = holdings.New(holdings.Config{
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Server: n.key.Public(), Policy: policy, Ledger: s.Ledger,
 		QuotaBytes: int64(storage.Quota), Disks: disks, AdoptDirectories: storage.AdoptDirectories, ScrubBytesPerSecond: int64(storage.ScrubBytesPerSecond),
@@ -189,7 +195,7 @@ func (n *node) buildStorage(s *Services) (err error) {
 			}
 			return s.catalog.FindNewerPurges(ctx, state)
 		},
-		HasAbandonedLedger: n.abandoned.exist, IsHalted: func() bool { return s.Catchup.CheckHalted() != nil },
+		HasAbandonedLedger: n.abandoned.exist, IsMergePending: s.mergeSurvey.isMergePending, IsHalted: func() bool { return s.Catchup.CheckHalted() != nil },
 		Ready: s.Catchup.Ready(), FileSystem: n.options.ObjectFileSystem, Logger: n.logger, Metrics: s.metrics,
 	})
 	if err != nil {

@@ -15,6 +15,8 @@ const retentionEpochDivisor = 4
 type deletionRequest struct {
 	// isLive means that the archive has the object, and other servers hold it.
 	isLive bool
+	// retiredEpoch is that of the object's last retirement, or 0.
+	retiredEpoch uint64
 	// purgeEpoch is that of the purge that is in effect, or 0.
 	purgeEpoch uint64
 	// checksLaterPins means that the deletion spares an object that was uploaded after purgeEpoch, even if that pin has expired.
@@ -37,7 +39,12 @@ func (e *environment) mayDelete(request deletionRequest) bool {
 	case !e.isCaughtUp(), e.hasAbandonedLedger():
 		return false
 	}
-	return generation == 0 || request.checksLaterPins || e.hasRetentionElapsedSinceRecovery(state)
+	if generation == 0 || request.checksLaterPins {
+		return true
+	}
+	// No merge saves what this generation has retired.
+	isAwaited := membership.GetGeneration(request.retiredEpoch) < generation && e.config.IsMergePending != nil && e.config.IsMergePending()
+	return !isAwaited && e.hasRetentionElapsedSinceRecovery(state)
 }
 
 // guardDeletion returns the last check before an unlink: both isUnused and [environment.mayDelete] accept the object.
@@ -47,7 +54,9 @@ func (e *environment) guardDeletion(isUnused func(content.ID) (bool, error), che
 			return false, err
 		}
 		record, isKnown, err := e.config.Ledger.LookupID(id)
-		request := deletionRequest{isLive: isKnown && record.IsLive(), purgeEpoch: e.config.Ledger.Current().FindPurgeEpoch(record), checksLaterPins: checksLaterPins}
+		request := deletionRequest{
+			isLive: isKnown && record.IsLive(), retiredEpoch: record.RetiredEpoch, purgeEpoch: e.config.Ledger.Current().FindPurgeEpoch(record), checksLaterPins: checksLaterPins,
+		}
 		return err == nil && e.mayDelete(request), err
 	}
 }
@@ -56,7 +65,7 @@ func (e *environment) hasAbandonedLedger() bool {
 	return e.config.HasAbandonedLedger != nil && e.config.HasAbandonedLedger()
 }
 
-// hasRetentionElapsedSinceRecovery ends the protection on a server that may have the bytes of a lost save without its epoch:
+// hasRetentionElapsedSinceRecovery is the least protection on a server that may have the bytes of a lost save without its epoch:
 // it signed a receipt and missed the certificate, or only its data directory was restored.
 func (e *environment) hasRetentionElapsedSinceRecovery(state *ledger.State) bool {
 	first, err := e.config.Ledger.Certificate(membership.GetGeneration(state.Header.Epoch) * membership.EpochsPerGeneration)
@@ -64,11 +73,11 @@ func (e *environment) hasRetentionElapsedSinceRecovery(state *ledger.State) bool
 }
 
 // hasRetentionElapsed needs both the certified time and the local clock to have passed the period, so neither alone causes a deletion.
-// A sole voter has one clock for both, so a part of the period's idle epochs must have been certified too.
+// A sole voter has one clock for both, so the steps of that clock do not count, and a part of the period's idle epochs must have been certified too.
 func (e *environment) hasRetentionElapsed(state *ledger.State, start time.Time, startEpoch uint64) bool {
 	policy, epoch := state.Members.ResolvePolicy(e.config.Policy), state.Header.Epoch
 	epochCount := min(epoch-min(epoch, startEpoch), epoch%membership.EpochsPerGeneration)
-	return min(state.Header.Time().Sub(start), time.Since(start)) > policy.RetentionPeriod &&
+	return min(state.Header.Time().Sub(start)-e.sumClockSteps(state, startEpoch), time.Since(start)) > policy.RetentionPeriod &&
 		epochCount >= uint64(policy.RetentionPeriod/policy.EpochInterval/retentionEpochDivisor)
 }
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -77,6 +78,33 @@ func TestRecoveryKeepsTheUploadsThatALostEpochMayHaveSaved(t *testing.T) {
 	h.ledger.SetPolicy(func(settings *membership.PolicySettings) { settings.RetentionPeriod = 10 * time.Millisecond })
 	h.start()
 	require.WaitUntil(t, waitTimeout, "the retention period has ended", func() bool { return h.ledger.Advance() != nil && !h.isStored(object) })
+}
+
+// The server has neither the lost epoch nor an abandoned ledger, and another server merges after the retention period.
+func TestLostUploadStaysWhileAnotherServerMayMergeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = time.Second }).start()
+		object, retired := h.newObjects(1, 100)[0], h.publish(1, 100)[0]
+		h.upload(object)
+		h.stop()
+		h.startGeneration()
+		h.ledger.Retire("test", retired.ID.String())
+		var isPending atomic.Bool
+		isPending.Store(true)
+		h.config.IsMergePending = isPending.Load
+		h.certifyIdleEpochs()
+		time.Sleep(3 * time.Second)
+		h.start().collectExpiredPins()
+		require.Equal(t, "isStored before the merge", h.isStored(object), true)
+		record, _, err := h.ledger.LookupID(retired.ID)
+		require.NoError(t, err)
+		isExpired, err := h.IsPastRetention(record)
+		require.NoError(t, err)
+		require.Equal(t, "isExpired after a retirement in this generation", isExpired, true)
+		isPending.Store(false)
+		require.NoError(t, h.Collect(t.Context()))
+		require.Equal(t, "isStored after the merge", h.isStored(object), false)
+	})
 }
 
 // loseRepublication purges two objects, uploads the first again, and starts a generation. It leaves the service stopped.

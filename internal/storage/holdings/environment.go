@@ -20,6 +20,7 @@ type environment struct {
 	logger  *slog.Logger
 	store   *objectstore.Store
 	metrics metrics
+	clock   *clockSteps
 }
 
 // logFailure reports whether err is not nil.

@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -61,6 +62,8 @@ type Config struct {
 	FindUncommittedPurges func(ctx context.Context, state *ledger.State) (map[content.ID]uint64, error)
 	// HasAbandonedLedger, if set, reports whether a lost history awaits its merge. See [environment.mayDelete].
 	HasAbandonedLedger func() bool
+	// IsMergePending, if set, reports whether another server may still have a lost history.
+	IsMergePending func() bool
 	// IsHalted, if set, reports whether the archive may have left the ledger's history.
 	IsHalted func() bool
 	// QuotaBytes bounds the space of objects and temporary files in DataDirectory; 0 is its disk, less a reserve.
@@ -117,7 +120,7 @@ func New(config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.buildParts(&environment{config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), store: store, metrics: newMetrics(config.Metrics)})
+	s.buildParts(&environment{config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), store: store, metrics: newMetrics(config.Metrics), clock: &clockSteps{}})
 	s.isAdopting.Store(!store.HasAdopted(config.AdoptDirectories))
 	s.mayHaveStaleLinks.Store(s.isAdopting.Load())
 	hasState, err := s.loadState()
@@ -130,6 +133,7 @@ func New(config Config) (*Service, error) {
 	s.logFailure("save storage state", s.saveState()) // Unconfirmed claims are marked before the ledger can advance.
 	s.registerGauges()
 	s.loadRetractionTimes()
+	s.loadClockSteps()
 	s.restoreParts()
 	s.updateFull()
 	return s, nil
@@ -243,6 +247,7 @@ func (s *Service) runCollector(ctx context.Context) {
 	ready := s.config.Ready
 	for passCount := 0; ; passCount++ {
 		s.logFailure("measure free space", s.store.RefreshSpace())
+		s.sumClockSteps(s.config.Ledger.Current(), math.MaxUint64)
 		s.logFailure("end decided pins", s.endDecidedPins())
 		s.logFailure("delete orphans", s.deleteOrphans())
 		s.suspended.abortIf(s.isAbandoned)
