@@ -1,7 +1,7 @@
 // Package tcpsocket exposes the features of a TCP socket that package net lacks.
 //
-// Invariant: every system call goes through Go's scheduler, so one that blocks, such as
-// sendfile from a stalled file system, delays only its own goroutine.
+// Invariant: every system call that can block, such as sendfile from a stalled file system,
+// goes through Go's scheduler, so it delays only its own goroutine.
 package tcpsocket
 
 import (
@@ -11,7 +11,11 @@ import (
 )
 
 // Socket is a TCP connection on Linux. It observes the connection's deadlines and Close.
-type Socket struct{ raw syscall.RawConn }
+type Socket struct {
+	tcp              *net.TCPConn
+	raw              syscall.RawConn
+	reading, writing transferState
+}
 
 // Progress is the kernel's account of what a socket has sent.
 type Progress struct {
@@ -42,5 +46,5 @@ func New(connection net.Conn) *Socket {
 	if err != nil {
 		return nil
 	}
-	return &Socket{raw: raw}
+	return &Socket{tcp: tcp, raw: raw}
 }

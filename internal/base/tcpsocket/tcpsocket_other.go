@@ -14,6 +14,20 @@ const isSupported = false
 // SendFile is unreachable, because New returns nil.
 func (*Socket) SendFile([]byte, *os.File, int64, int64) error { return errors.ErrUnsupported }
 
+type transferState struct{}
+
+// Read is unreachable too.
+func (*Socket) Read([]byte, func() bool) (int, error) { return 0, errors.ErrUnsupported }
+
+// Write is unreachable too.
+func (*Socket) Write([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+// SetReceiveLowWater is unreachable too.
+func (*Socket) SetReceiveLowWater(int) error { return errors.ErrUnsupported }
+
+// ReadReceiveBufferSize is unreachable too.
+func (*Socket) ReadReceiveBufferSize() int { return 0 }
+
 // LimitUnsentBytes is unreachable too.
 func (*Socket) LimitUnsentBytes(int) error { return errors.ErrUnsupported }
 

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/net/proxy"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/dialguard"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/tcpsocket"
 )
 
 // endpoint is a parsed mirror URL and the way to reach it.
@@ -99,14 +98,14 @@ func (p *connectionPool) dial(ctx context.Context, target *endpoint) (*connectio
 
 // connect opens a connection that calls release when it is no longer pending.
 func (p *connectionPool) connect(ctx context.Context, target *endpoint, release func()) (*connection, error) {
-	segmentBytes := 0
+	var base *readerSocket
 	direct := dialFunc(func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := p.dialer(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		segmentBytes = tcpsocket.ReadSegmentSize(socket) // pendingSocket hides the socket's type.
-		return &pendingSocket{socket, release}, nil
+		base = newReaderSocket(socket, release)
+		return base, nil
 	})
 	var dialer proxy.ContextDialer = direct
 	firstHop := target.url
@@ -123,7 +122,7 @@ func (p *connectionPool) connect(ctx context.Context, target *endpoint, release 
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{socket: socket, stream: socket, endpoint: target, stallTimeout: p.stallTimeout, segmentBytes: segmentBytes}
+	c := &connection{socket: base, stream: socket, endpoint: target, stallTimeout: p.stallTimeout}
 	openConnectionCount.Add(1)
 	stopWatching := context.AfterFunc(ctx, c.close)
 	err = secureConnection(c, p.tlsConfig, firstHop)

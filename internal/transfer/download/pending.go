@@ -2,7 +2,6 @@ package download
 
 import (
 	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 )
@@ -46,20 +45,4 @@ func (e *endpoint) acquirePending(ctx context.Context) (release func(), reused *
 	case <-ctx.Done():
 		return nil, nil, context.Cause(ctx)
 	}
-}
-
-// pendingSocket calls release after each Read and Close.
-type pendingSocket struct {
-	net.Conn
-	release func()
-}
-
-func (s *pendingSocket) Read(data []byte) (int, error) {
-	defer s.release()
-	return s.Conn.Read(data)
-}
-
-func (s *pendingSocket) Close() error {
-	defer s.release()
-	return s.Conn.Close()
 }

@@ -85,7 +85,7 @@ func (p *piece) buildQuery(attempt *schedule.Attempt) ObjectQuery {
 
 func (p *piece) sendRequest(ctx context.Context, call *Call) schedule.Result {
 	d := p.read.downloader
-	response := &spanResponse{call: call, query: p.buildQuery(call.attempt), wakeBytes: p.outputBytes}
+	response := &spanResponse{call: call, query: p.buildQuery(call.attempt), wakeBytes: p.outputBytes, isForwarded: p.needsWholeProof}
 	if p.read.OnProgress != nil {
 		response.wakeBytes = content.GroupSize
 	}

@@ -18,7 +18,7 @@ func TestFullPoolKeepsTheConnectionsOfABusyMirror(t *testing.T) {
 		require.NoError(t, err)
 		socket, _ := net.Pipe()
 		openConnectionCount.Add(1)
-		pool.putIdle(&connection{socket: socket, stream: socket, endpoint: target})
+		pool.putIdle(&connection{socket: newReaderSocket(socket, func() {}), stream: socket, endpoint: target})
 	}
 	for index := range maxIdleCount {
 		addConnection(fmt.Sprint("http://mirror-", index, ".invalid"))

@@ -29,7 +29,7 @@ func TestIdleConnectionsFollowTheOpenFileLimit(t *testing.T) {
 		target, err := pool.findEndpoint(fmt.Sprint("http://mirror-", index%64, ".invalid"))
 		require.NoError(t, err)
 		socket, _ := net.Pipe()
-		pool.putIdle(&connection{socket: socket, stream: socket, endpoint: target})
+		pool.putIdle(&connection{socket: newReaderSocket(socket, func() {}), stream: socket, endpoint: target})
 	}
 	if pool.idleCount == 0 || pool.idleCount > descriptorLimit/8 {
 		t.Errorf("idleCount=%d, expected 1 to %d", pool.idleCount, descriptorLimit/8)

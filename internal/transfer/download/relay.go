@@ -39,7 +39,7 @@ func (c *Call) GetWithRelay(ctx, lifetime context.Context, route string, maxByte
 			answer, err = c.readAnswer(header, body, maxBytes)
 			return err
 		}
-		answer, err = readBody(&countedBody{&sizedBody{R: body, N: header.answerLength}, c}, header.answerLength, maxBytes)
+		answer, err = readBody(&countedBody{&sizedBody{LimitedReader: io.LimitedReader{R: body, N: header.answerLength}}, c}, header.answerLength, maxBytes)
 		if err != nil {
 			return err
 		}

@@ -72,7 +72,7 @@ func (r *responseReader) readResponse() (header responseHeader, body io.Reader, 
 		_, _ = r.Discard(length)
 		header = responseHeader{status: r.parsed.Status, contentLength: r.parsed.ContentLength}
 		header.parseFields(r.parsed.Get)
-		r.body = sizedBody{R: r.Reader, N: header.contentLength}
+		r.body = sizedBody{LimitedReader: io.LimitedReader{R: r.Reader, N: header.contentLength}}
 		return header, &r.body, nil
 	}
 	response, err := http.ReadResponse(r.Reader, nil) //nolint:bodyclose // Close would read the rest; the caller closes the socket.
@@ -85,14 +85,25 @@ func (r *responseReader) readResponse() (header responseHeader, body io.Reader, 
 }
 
 // sizedBody is a body with a Content-Length. It reports a short one as io.ErrUnexpectedEOF.
-type sizedBody io.LimitedReader
+type sizedBody struct {
+	io.LimitedReader
+	// socket is nil for a part of a body.
+	socket *readerSocket
+}
 
 func (b *sizedBody) Read(data []byte) (int, error) {
-	count, err := (*io.LimitedReader)(b).Read(data)
+	count, err := b.LimitedReader.Read(data)
 	if b.N > 0 && errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return count, err
+}
+
+// coalesceReads lets the reads of body, which the caller needs to its end, wait for several packets.
+func coalesceReads(body io.Reader) {
+	if sized, ok := body.(*sizedBody); ok && sized.socket != nil {
+		sized.socket.startCoalescing()
+	}
 }
 
 // drainBody discards up to maxDrainedBytes of body, and reports whether it has ended.

@@ -18,6 +18,8 @@ type spanResponse struct {
 	query ObjectQuery
 	// wakeBytes, if not 0, wakes the job after each such number of verified bytes.
 	wakeBytes int64
+	// isForwarded means that the bytes are sent on as they arrive.
+	isForwarded bool
 	// parts is nil unless the response is one of the parts of a split request.
 	parts []*spanResponse
 
@@ -90,6 +92,9 @@ func (s *spanResponse) readGroups(body io.Reader, verifier *content.SpanVerifier
 	s.buffer = acquireBuffer(int(span.Length))
 	var receivedBytes, verifiedBytes int64
 	for verifiedBytes < span.Length {
+		if verifiedBytes > 0 && !s.isForwarded { // The first group decides between two requests for the same bytes.
+			coalesceReads(body)
+		}
 		count, readError := body.Read(s.buffer.data[receivedBytes:min(receivedBytes+maxReadSize, span.Length)])
 		receivedBytes += int64(count)
 		end := receivedBytes

@@ -71,7 +71,7 @@ func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoing
 	if err != nil {
 		return err
 	}
-	if onConnection != nil && !onConnection(fresh.segmentBytes) {
+	if onConnection != nil && !onConnection(fresh.socket.segmentBytes) {
 		p.putIdle(fresh)
 		return errNotNeeded
 	}
@@ -89,7 +89,7 @@ func (p *connectionPool) exchange(ctx context.Context, c *connection, query outg
 	reader := readerPool.Get().(*responseReader)
 	reader.Reset(c)
 	isReusable, err := c.exchange(reader, query, consume)
-	if stopWatching() && isReusable && reader.Buffered() == 0 {
+	if stopWatching() && isReusable && reader.Buffered() == 0 && c.stream.SetDeadline(time.Time{}) == nil {
 		p.putIdle(c)
 	} else {
 		c.close()
@@ -102,16 +102,16 @@ func (p *connectionPool) exchange(ctx context.Context, c *connection, query outg
 // connection is an HTTP/1.1 connection with at most one request in progress.
 type connection struct {
 	stream   net.Conn
-	socket   net.Conn
+	socket   *readerSocket
 	endpoint *endpoint
 	// stallTimeout starts again whenever bytesUntilProgress more bytes have arrived.
 	stallTimeout       time.Duration
 	bytesUntilProgress int
 	hasUsedGrace       bool
+	// stallAt is the end of that timeout. The deadline of stream may be earlier, since moving it can wake a thread.
+	stallAt time.Time
 	// readLimit bounds the bytes that may still be read for the current response.
 	readLimit int64
-	// segmentBytes is the maximum segment size, or 0 if it is unknown.
-	segmentBytes int
 	// maxResponseBytes is its longest response, to which its TCP window has grown.
 	maxResponseBytes int64
 	idleSince        time.Time
@@ -124,9 +124,21 @@ func (c *connection) close() {
 	}
 }
 
-func (c *connection) restartStallTimeout() error {
-	c.bytesUntilProgress, c.hasUsedGrace = content.GroupSize, false
-	return c.stream.SetDeadline(time.Now().Add(c.stallTimeout))
+func (c *connection) restartStallTimeout() {
+	c.bytesUntilProgress, c.hasUsedGrace, c.stallAt = content.GroupSize, false, time.Now().Add(c.stallTimeout)
+}
+
+// extendDeadline follows a read that has timed out, and reports whether the response may continue.
+func (c *connection) extendDeadline() bool {
+	c.socket.pauseCoalescing()
+	if now := time.Now(); !now.Before(c.stallAt) {
+		if c.hasUsedGrace {
+			return false
+		}
+		// The timeout may have passed while this process was paused or starved.
+		c.hasUsedGrace, c.stallAt = true, now.Add(c.stallTimeout/4)
+	}
+	return c.stream.SetDeadline(c.stallAt) == nil
 }
 
 func (c *connection) Read(data []byte) (int, error) {
@@ -134,15 +146,13 @@ func (c *connection) Read(data []byte) (int, error) {
 		return 0, errors.New("the response is longer than any valid one")
 	}
 	if c.bytesUntilProgress <= 0 {
-		if err := c.restartStallTimeout(); err != nil {
-			return 0, err
-		}
+		c.restartStallTimeout()
 	}
 	count, err := c.stream.Read(data)
-	// The timeout may have passed while this process was paused or starved.
-	if count == 0 && !c.hasUsedGrace && errors.Is(err, os.ErrDeadlineExceeded) && c.stream.SetDeadline(time.Now().Add(c.stallTimeout/4)) == nil {
-		c.hasUsedGrace = true
-		count, err = c.stream.Read(data)
+	for err != nil && errors.Is(err, os.ErrDeadlineExceeded) && c.extendDeadline() {
+		if err = nil; count == 0 {
+			count, err = c.stream.Read(data)
+		}
 	}
 	c.readLimit -= int64(count)
 	c.bytesUntilProgress -= count
@@ -153,9 +163,10 @@ func (c *connection) Read(data []byte) (int, error) {
 }
 
 func (c *connection) exchange(reader *responseReader, query outgoingRequest, consume consumer) (isReusable bool, err error) {
-	c.readLimit = maxResponseHeaderBytes
+	c.readLimit, c.socket.response = maxResponseHeaderBytes, socketResponse{}
 	request := acquireBuffer(0)
-	err = c.restartStallTimeout()
+	c.restartStallTimeout()
+	err = c.stream.SetDeadline(c.stallAt)
 	if err == nil {
 		_, err = c.stream.Write(query.appendRequest(request.data, c.endpoint))
 	}
@@ -173,6 +184,7 @@ func (c *connection) exchange(reader *responseReader, query outgoingRequest, con
 	// The factor leaves room for a proxy's chunk headers.
 	c.readLimit = 2*query.maxBodyLength() + maxDrainedBytes
 	c.maxResponseBytes = max(c.maxResponseBytes, header.contentLength)
+	c.socket.response.contentLength, reader.body.socket = header.contentLength, c.socket
 	err = consume(header, body)
 	if header.isLast || header.status == http.StatusRequestTimeout || header.status < http.StatusOK || err != nil && header.status < http.StatusMultipleChoices {
 		return false, err

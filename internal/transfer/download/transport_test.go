@@ -17,8 +17,9 @@ import (
 func TestPauseOfTheReaderIsNotAStallOfTheMirror(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		socket, mirror := net.Pipe()
-		c := &connection{stream: socket, stallTimeout: time.Second, readLimit: 100}
-		require.NoError(t, c.restartStallTimeout())
+		c := &connection{stream: socket, socket: newReaderSocket(socket, func() {}), stallTimeout: time.Second, readLimit: 100}
+		c.restartStallTimeout()
+		require.NoError(t, socket.SetDeadline(c.stallAt))
 		go func() { _, _ = mirror.Write([]byte("x")) }()
 		time.Sleep(time.Minute)
 		if count, err := c.Read(make([]byte, 1)); count != 1 || err != nil {
