@@ -44,17 +44,22 @@ func (c *Call) recordHeader(header schedule.Header) {
 	c.updateAttempt(func(now time.Time) { c.attempt.RecordHeader(now, header) })
 }
 
-// get sends request, and passes the response to consume on the calling goroutine.
-func (c *Call) get(ctx context.Context, request outgoingRequest, consume consumer) error {
-	return c.downloader.pool.get(ctx, c.Mirror.URL, request, c.recordConnection, c.wrapConsumer(consume))
+// open sends request, and reports the header of the response to the scheduler.
+func (c *Call) open(ctx context.Context, request outgoingRequest) (*openResponse, error) {
+	response, err := c.downloader.pool.open(ctx, c.Mirror.URL, request, c.recordConnection)
+	if err == nil {
+		c.recordHeader(response.header.Header)
+	}
+	return response, err
 }
 
-// wrapConsumer returns a consumer that first reports the header to the scheduler.
-func (c *Call) wrapConsumer(consume consumer) consumer {
-	return func(header responseHeader, body io.Reader) error {
-		c.recordHeader(header.Header)
-		return consume(header, body)
+// get sends request, and passes the response to consume on the calling goroutine.
+func (c *Call) get(ctx context.Context, request outgoingRequest, consume consumer) error {
+	response, err := c.open(ctx, request)
+	if err != nil {
+		return err
 	}
+	return response.finish(consume(response.header, response.body))
 }
 
 // Get sends a GET of route, which needs no escaping, over the connections that reads use, and

@@ -11,10 +11,12 @@ import (
 // runInline has the result of runLoop. If the job starts with a single request, the calling goroutine
 // makes it, and another runs the loop only if the job needs a poll meanwhile. A timely response then
 // costs no new stack and no thread wake-up between goroutines. See journal/read-cost.md.
-func (r *jobRun) runInline(ctx context.Context) error {
-	step := r.pollJob()
+func (r *jobRun) runInline(ctx context.Context, step *schedule.Step) error {
+	if step == nil {
+		step = new(r.pollJob())
+	}
 	if len(step.Start) != 1 || step.Locate != schedule.Listed {
-		return r.runLoop(ctx, &step)
+		return r.runLoop(ctx, step)
 	}
 	callContext, call := r.addCall(ctx, step.Start[0])
 	loopResult, wakeAt := make(chan error, 1), step.WakeAt

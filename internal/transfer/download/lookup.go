@@ -43,8 +43,8 @@ func Ask[T any](ctx context.Context, d *Downloader, lookup Lookup, send func(con
 	var neededCount atomic.Int64
 	neededCount.Store(int64(max(lookup.AnswerCount, 1)))
 	plan := jobPlan{
-		task:     schedule.Task{AnswerCount: lookup.AnswerCount, ServiceTime: lookup.ServiceTime, Waits: lookup.Waits, MayRelay: lookup.MayRelay, PreferredURL: lookup.PreferredURL},
-		mirrors:  lookup.Mirrors,
+		task:    schedule.Task{AnswerCount: lookup.AnswerCount, ServiceTime: lookup.ServiceTime, Waits: lookup.Waits, MayRelay: lookup.MayRelay, PreferredURL: lookup.PreferredURL},
+		mirrors: lookup.Mirrors, mayRunInline: true,
 		onFinish: func(job *schedule.Job) { job.SetNeededCount(int(neededCount.Load())) },
 		send: func(ctx context.Context, call *Call) schedule.Result {
 			value, err := send(ctx, call)

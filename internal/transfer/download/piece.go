@@ -48,7 +48,7 @@ func (p *piece) newPlan() jobPlan {
 	plan := jobPlan{
 		task:    schedule.Task{Object: r.Object.ID, PieceIndex: p.span.Offset / PieceSize, ByteCount: p.span.Length, Read: &r.shared, Waits: true},
 		mirrors: r.listMirrors(), send: p.sendRequest, onStep: p.handleStep,
-		mayRunInline: p.span.Length < p.outputBytes, // handleStep then never calls the output.
+		mayRunInline: p.output == nil || p.span.Length < p.outputBytes, // handleStep then never calls the output.
 	}
 	plan.task.MaySplit = !p.needsWholeProof && !r.IsRepair && r.PublisherKey == nil // A token is valid for one offset.
 	if r.Relay != nil && p.span.Length == r.Object.Size && !r.Relay.isClaimed.Load() {

@@ -210,10 +210,9 @@ type readAhead struct {
 // other precedes in the window is fetched by the calling goroutine, and written as it arrives.
 func (r *read) readPieces() error {
 	d, nextOffset, end := r.downloader, r.Offset, r.Offset+r.Length
-	ctx, cancel := context.WithCancel(r.ctx)
 	var window []readAhead
 	defer func() {
-		cancel()
+		r.cancel()
 		for _, abandoned := range window {
 			_ = <-abandoned.done //nolint:staticcheck // The read already has its result.
 			abandoned.release()
@@ -231,10 +230,10 @@ func (r *read) readPieces() error {
 		}
 		for nextOffset < end && len(window)+1 < d.options.Parallelism && d.readAheadSlots.TryAcquire(1) {
 			ahead := readAhead{r.newPiece(nextOffset), make(chan error, 1)}
-			go func() { ahead.done <- ahead.fetch(ctx) }()
+			go func() { ahead.done <- ahead.fetch(r.ctx) }()
 			window, nextOffset = append(window, ahead), ahead.span.End()
 		}
-		if err := r.writePiece(ctx, current); err != nil {
+		if err := r.writePiece(r.ctx, current); err != nil {
 			return err
 		}
 	}

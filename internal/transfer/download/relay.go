@@ -15,56 +15,34 @@ import (
 type Relay struct {
 	Mirror Mirror
 
-	cancel    context.CancelFunc
-	consumers chan consumer
+	// response belongs to the caller that sets isClaimed.
+	response  *openResponse
 	isClaimed atomic.Bool
-	// err is set before done is closed.
-	done chan struct{}
-	err  error
 }
 
 // GetWithRelay is [Call.Get] for a route whose answer may be followed by an object. The Relay is nil
 // if it is not. Its connection stays open after ctx has ended, until it is read or lifetime ends.
 func (c *Call) GetWithRelay(ctx, lifetime context.Context, route string, maxBytes int64) ([]byte, *Relay, error) {
-	lifetime, cancel := context.WithCancel(lifetime)
-	defer context.AfterFunc(ctx, cancel)()
-	relay := &Relay{Mirror: *c.Mirror, cancel: cancel, consumers: make(chan consumer), done: make(chan struct{})}
 	claim, _ := lifetime.Value(countClaimKey{}).(*countClaim)
 	request := &claimingRequest{routeRequest{route: route, maxBytes: maxBytes + PieceSize}, []*countClaim{cmp.Or(claim, new(countClaim))}}
-	var answer []byte
-	answered := make(chan struct{})
-	consume := func(header responseHeader, body io.Reader) (err error) {
-		if header.status != http.StatusOK || header.answerLength == 0 {
-			request.release(0)
-			answer, err = c.readAnswer(header, body, maxBytes)
-			return err
-		}
-		answer, err = readBody(&countedBody{&sizedBody{LimitedReader: io.LimitedReader{R: body, N: header.answerLength}}, c}, header.answerLength, maxBytes)
-		if err != nil {
-			return err
-		}
-		close(answered)
-		header.contentLength -= header.answerLength
-		header.IsRelayed = true
-		select {
-		case consumeObject := <-relay.consumers:
-			return consumeObject(header, body)
-		case <-lifetime.Done():
-			return lifetime.Err()
-		}
+	response, err := c.open(ctx, request)
+	if err != nil {
+		request.releaseIfUnserved(err)
+		return nil, nil, err
 	}
-	go func() {
-		defer cancel()
-		defer close(relay.done)
-		relay.err = c.get(lifetime, request, consume)
-		request.releaseIfUnserved(relay.err)
-	}()
-	select {
-	case <-answered:
-		return answer, relay, nil
-	case <-relay.done:
-		return answer, nil, relay.err
+	header := &response.header
+	if header.status != http.StatusOK || header.answerLength == 0 {
+		request.release(0)
+		answer, err := c.readAnswer(*header, response.body, maxBytes)
+		return answer, nil, response.finish(err)
 	}
+	body := &sizedBody{LimitedReader: io.LimitedReader{R: response.body, N: header.answerLength}}
+	answer, err := readBody(&countedBody{body, c}, header.answerLength, maxBytes)
+	if err != nil {
+		return nil, nil, response.finish(err)
+	}
+	response.replaceContext(lifetime)
+	return answer, &Relay{Mirror: *c.Mirror, response: response}, nil
 }
 
 // claimFor reports, at most once, that r is the response of mirror to query. r may be nil.
@@ -74,11 +52,9 @@ func (r *Relay) claimFor(mirror *Mirror, query *ObjectQuery) bool {
 
 // readResponse is [Call.get] without a request.
 func (r *Relay) readResponse(ctx context.Context, call *Call, consume consumer) error {
-	defer context.AfterFunc(ctx, r.cancel)()
-	select {
-	case r.consumers <- call.wrapConsumer(consume):
-	case <-r.done:
-	}
-	<-r.done
-	return r.err
+	r.response.replaceContext(ctx)
+	header := r.response.header
+	header.contentLength, header.IsRelayed = header.contentLength-header.answerLength, true
+	call.recordHeader(header.Header)
+	return r.response.finish(consume(header, r.response.body))
 }

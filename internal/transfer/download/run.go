@@ -63,10 +63,9 @@ func (d *Downloader) startJob(ctx context.Context, plan jobPlan) *jobRun {
 
 // runFromStep runs the job to its end. firstStep is the result of its first poll, or nil.
 func (r *jobRun) runFromStep(ctx context.Context, firstStep *schedule.Step) error {
-	ctx, r.cancelRequests = context.WithCancel(ctx)
 	defer r.requests.Wait()
-	if r.plan.mayRunInline && firstStep == nil && ctx.Err() == nil {
-		return r.runInline(ctx)
+	if r.plan.mayRunInline && ctx.Err() == nil {
+		return r.runInline(ctx, firstStep)
 	}
 	return r.runLoop(ctx, firstStep)
 }
@@ -74,12 +73,13 @@ func (r *jobRun) runFromStep(ctx context.Context, firstStep *schedule.Step) erro
 // jobRun holds the goroutines of one job.
 type jobRun struct {
 	*Downloader
-	plan           *jobPlan
-	job            *schedule.Job
-	calls          []*Call
-	requests       sync.WaitGroup
-	cancelRequests context.CancelFunc
-	woken          chan struct{}
+	plan     *jobPlan
+	job      *schedule.Job
+	calls    []*Call
+	requests sync.WaitGroup
+	// cancelLocates ends the calls of locateMirrors.
+	cancelLocates []context.CancelFunc
+	woken         chan struct{}
 	// loopTimer, if set, starts runLoop beside an inline request.
 	loopTimer atomic.Pointer[time.Timer]
 }
@@ -94,11 +94,15 @@ func (r *jobRun) pollJob() schedule.Step {
 
 // runLoop applies the job's steps, beginning with firstStep if that is set, and then closes the job.
 func (r *jobRun) runLoop(ctx context.Context, firstStep *schedule.Step) error {
-	timer := time.NewTimer(time.Hour)
+	var timer *time.Timer
 	defer func() {
-		timer.Stop()
 		r.UseScheduler(func(*schedule.Scheduler) { r.job.Close(time.Now()) })
-		r.cancelRequests()
+		for _, call := range r.calls {
+			call.cancel()
+		}
+		for _, cancel := range r.cancelLocates {
+			cancel()
+		}
 	}()
 	for ctx.Err() == nil {
 		var step schedule.Step
@@ -122,7 +126,11 @@ func (r *jobRun) runLoop(ctx context.Context, firstStep *schedule.Step) error {
 		if delay <= 0 {
 			continue // Timers that are already due crash the race detector under synctest (golang/go#78156).
 		}
-		timer.Reset(delay)
+		if timer == nil {
+			timer = time.NewTimer(delay)
+		} else {
+			timer.Reset(delay)
+		}
 		select {
 		case <-r.woken:
 		case <-ctx.Done():
@@ -150,14 +158,17 @@ func (r *jobRun) applyStep(ctx context.Context, step schedule.Step) {
 		r.requests.Go(func() { r.finishCall(callContext, call, r.plan.send(callContext, call)) })
 	}
 	if step.Locate != schedule.Listed {
-		r.requests.Go(func() { r.locateMirrors(ctx, locationKey{step.Locate, step.IsOverloadCheck}) })
+		ctx, cancel := context.WithCancel(ctx)
+		r.cancelLocates = append(r.cancelLocates, cancel)
+		r.requests.Go(func() {
+			defer cancel()
+			r.locateMirrors(ctx, locationKey{step.Locate, step.IsOverloadCheck})
+		})
 	}
 }
 
 // locateMirrors gives the job the mirrors of its next stage.
 func (r *jobRun) locateMirrors(ctx context.Context, key locationKey) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	if key.stage == schedule.Searched && r.plan.remoteLocator != nil {
 		r.requests.Go(func() {
 			if wakeup.Sleep(ctx, earlySearchDelay) == nil {

@@ -90,7 +90,7 @@ func (s *spanResponse) trimBuffer() {
 func (s *spanResponse) readGroups(body io.Reader, verifier *content.SpanVerifier) error {
 	span := s.query.Span
 	s.buffer = acquireBuffer(int(span.Length))
-	var receivedBytes, verifiedBytes int64
+	var receivedBytes, verifiedBytes, wokenBytes int64
 	for verifiedBytes < span.Length {
 		if verifiedBytes > 0 && !s.isForwarded { // The first group decides between two requests for the same bytes.
 			coalesceReads(body)
@@ -113,7 +113,9 @@ func (s *spanResponse) readGroups(body io.Reader, verifier *content.SpanVerifier
 		if readError != nil && receivedBytes < span.Length {
 			return fmt.Errorf("body ends after %d of %d bytes: %w", receivedBytes, span.Length, readError)
 		}
-		if s.wakeBytes > 0 && receivedBytes < span.Length && receivedBytes%s.wakeBytes < int64(count) {
+		// While further bytes are ready, this goroutine ends sooner than another thread would wake.
+		if s.wakeBytes > 0 && receivedBytes < span.Length && count < maxReadSize && receivedBytes/s.wakeBytes > wokenBytes/s.wakeBytes {
+			wokenBytes = receivedBytes
 			s.call.wake()
 		}
 	}

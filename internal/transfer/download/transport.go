@@ -23,8 +23,10 @@ const (
 	readerFields = "User-Agent: mirrormesh\r\nAccept-Encoding: identity\r\n\r\n"
 )
 
-// readerPool holds buffers that take a typical response in one system call.
-var readerPool = sync.Pool{New: func() any { return &responseReader{Reader: bufio.NewReaderSize(nil, 2*content.GroupSize)} }}
+// responsePool holds buffers that take a typical response in one system call.
+var responsePool = sync.Pool{New: func() any {
+	return &openResponse{reader: responseReader{Reader: bufio.NewReaderSize(nil, 2*content.GroupSize)}}
+}}
 
 // errNoResponse marks a failure before the first byte of a response.
 var errNoResponse = errors.New("no response")
@@ -49,33 +51,40 @@ func (q *ObjectQuery) maxBodyLength() int64 { return q.Span.Length + content.Max
 // goroutine. It never follows a redirect. onConnection, if set, is called when a new connection is
 // ready, and reports whether the request is still needed.
 func (p *connectionPool) get(ctx context.Context, baseURL string, query outgoingRequest, onConnection func(segmentBytes int) bool, consume consumer) error {
+	response, err := p.open(ctx, baseURL, query, onConnection)
+	if err != nil {
+		return err
+	}
+	return response.finish(consume(response.header, response.body))
+}
+
+// open is get up to the response's header. The connection is closed when ctx ends.
+func (p *connectionPool) open(ctx context.Context, baseURL string, query outgoingRequest, onConnection func(segmentBytes int) bool) (*openResponse, error) {
 	if idle := p.takeIdle(baseURL); idle != nil {
-		err := p.exchange(ctx, idle, query, func(header responseHeader, body io.Reader) error {
-			if header.status == http.StatusRequestTimeout { // A proxy may send it before it closes an idle connection.
-				return errNoResponse
-			}
-			return consume(header, body)
-		})
+		response, err := p.exchange(ctx, idle, query)
+		if err == nil && response.header.status == http.StatusRequestTimeout { // A proxy may send it before it closes an idle connection.
+			err = response.finish(errNoResponse)
+		}
 		if errors.Is(err, errNoResponse) && errors.Is(err, errStalled) {
 			p.discardIdle(baseURL) // The other idle connections may be dead too.
 		}
 		if !isClosedByMirror(err) {
-			return err
+			return response, err
 		}
 	}
 	target, err := p.findEndpoint(baseURL)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	fresh, err := p.dial(ctx, target)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if onConnection != nil && !onConnection(fresh.socket.segmentBytes) {
 		p.putIdle(fresh)
-		return errNotNeeded
+		return nil, errNotNeeded
 	}
-	return p.exchange(ctx, fresh, query, consume)
+	return p.exchange(ctx, fresh, query)
 }
 
 // isClosedByMirror reports whether err may mean that a connection was closed while it was idle.
@@ -83,20 +92,57 @@ func isClosedByMirror(err error) bool {
 	return errors.Is(err, errNoResponse) && !errors.Is(err, errStalled) && !errors.Is(err, net.ErrClosed)
 }
 
-// exchange makes one request, and then returns c to the pool or closes it.
-func (p *connectionPool) exchange(ctx context.Context, c *connection, query outgoingRequest, consume consumer) error {
-	stopWatching := context.AfterFunc(ctx, c.close)
-	reader := readerPool.Get().(*responseReader)
-	reader.Reset(c)
-	isReusable, err := c.exchange(reader, query, consume)
-	if stopWatching() && isReusable && reader.Buffered() == 0 && c.stream.SetDeadline(time.Time{}) == nil {
-		p.putIdle(c)
+// exchange makes one request, and closes c after an error.
+func (p *connectionPool) exchange(ctx context.Context, c *connection, query outgoingRequest) (_ *openResponse, err error) {
+	r := responsePool.Get().(*openResponse)
+	r.pool, r.connection, r.stopWatching = p, c, context.AfterFunc(ctx, c.close)
+	r.reader.Reset(c)
+	r.header, r.body, err = c.exchange(&r.reader, query)
+	if err != nil {
+		r.release(false)
+		return nil, err
+	}
+	return r, nil
+}
+
+// openResponse is a response whose header has been read. Its one owner calls finish, or lets its context end.
+type openResponse struct {
+	header responseHeader
+	body   io.Reader
+
+	pool         *connectionPool
+	connection   *connection
+	reader       responseReader
+	stopWatching func() bool
+}
+
+// replaceContext makes the end of ctx close the connection, in place of the earlier context.
+func (r *openResponse) replaceContext(ctx context.Context) {
+	if r.stopWatching() {
+		r.stopWatching = context.AfterFunc(ctx, r.connection.close)
+	}
+}
+
+// finish returns the connection to the pool or closes it. It returns err, the result of reading the body.
+func (r *openResponse) finish(err error) error {
+	header := &r.header
+	isLast := header.isLast || header.status == http.StatusRequestTimeout || header.status < http.StatusOK
+	// Waiting for the rest of a refusal would delay the request to the next mirror.
+	isWholeRefusal := header.status >= http.StatusMultipleChoices && header.contentLength >= 0 && header.contentLength <= int64(r.reader.Buffered())
+	r.release(!isLast && (err == nil || isWholeRefusal) && drainBody(r.body))
+	return err
+}
+
+func (r *openResponse) release(isReusable bool) {
+	c := r.connection
+	if r.stopWatching() && isReusable && r.reader.Buffered() == 0 && c.stream.SetDeadline(time.Time{}) == nil {
+		r.pool.putIdle(c)
 	} else {
 		c.close()
 	}
-	reader.Reset(nil)
-	readerPool.Put(reader)
-	return err
+	r.reader.Reset(nil)
+	*r = openResponse{reader: responseReader{Reader: r.reader.Reader, parsed: r.reader.parsed}}
+	responsePool.Put(r)
 }
 
 // connection is an HTTP/1.1 connection with at most one request in progress.
@@ -162,7 +208,8 @@ func (c *connection) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (c *connection) exchange(reader *responseReader, query outgoingRequest, consume consumer) (isReusable bool, err error) {
+// exchange writes the request and reads the header of the response.
+func (c *connection) exchange(reader *responseReader, query outgoingRequest) (header responseHeader, body io.Reader, err error) {
 	c.readLimit, c.socket.response = maxResponseHeaderBytes, socketResponse{}
 	request := acquireBuffer(0)
 	c.restartStallTimeout()
@@ -175,23 +222,12 @@ func (c *connection) exchange(reader *responseReader, query outgoingRequest, con
 		_, err = reader.Peek(1)
 	}
 	if err != nil {
-		return false, fmt.Errorf("%w: %w", errNoResponse, err)
+		return header, nil, fmt.Errorf("%w: %w", errNoResponse, err)
 	}
-	header, body, err := reader.readResponse()
-	if err != nil {
-		return false, err
-	}
+	header, body, err = reader.readResponse()
 	// The factor leaves room for a proxy's chunk headers.
 	c.readLimit = 2*query.maxBodyLength() + maxDrainedBytes
 	c.maxResponseBytes = max(c.maxResponseBytes, header.contentLength)
 	c.socket.response.contentLength, reader.body.socket = header.contentLength, c.socket
-	err = consume(header, body)
-	if header.isLast || header.status == http.StatusRequestTimeout || header.status < http.StatusOK || err != nil && header.status < http.StatusMultipleChoices {
-		return false, err
-	}
-	// Waiting for the rest of a refusal would delay the request to the next mirror.
-	if err != nil && (header.contentLength < 0 || header.contentLength > int64(reader.Buffered())) {
-		return false, err
-	}
-	return drainBody(body), err
+	return header, body, err
 }
