@@ -139,12 +139,8 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	}
 	j, s, source := a.job, a.job.scheduler, a.server
 	if j.task.ServiceTime == 0 && !header.IsRelayed {
-		if j.isLookup() && a.hasNewConnection && source.roundTrip == 0 && !s.link.delay.hidesDistance(now) {
-			// A server may hold an answer for its certificate. That delay belongs in the timeouts, and not in the distance.
-			source.roundTrip = max(a.sentAt.Sub(a.startedAt)/source.countSetupRoundTrips(), time.Microsecond)
-			if len(source.region.samples) == 0 {
-				s.distances.deviation = max(s.distances.deviation, (now.Sub(a.sentAt)-source.roundTrip)/4)
-			}
+		if j.isLookup() && source.roundTrip == 0 && !s.link.delay.hidesDistance(now) {
+			s.distances.recordFirstLookup(now, a)
 		}
 		s.link.delay.recordLatency(now, source, now.Sub(a.sentAt))
 		s.distances.recordLatency(source, a.sentAt, now, &s.link.delay)

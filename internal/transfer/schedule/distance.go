@@ -18,7 +18,9 @@ const (
 	// regionSampleCount servers determine a region's round trip. It is their median, so that a server
 	// with a false region does not move it.
 	regionSampleCount = 5
-	// regionProbeInterval separates the probes of a region to which no request has gone.
+	// A region with fewer than minRegionSampleCount is probed, since one delayed response may be its median.
+	minRegionSampleCount = 3
+	// regionProbeInterval separates those probes.
 	regionProbeInterval = time.Minute
 	maxRegionCount      = 256
 	// minLatenessMargin is the least time by which a response may exceed its round trip.
@@ -43,6 +45,8 @@ type distanceTable struct {
 	regions []*region
 	// deviation is a moving average of the time by which responses exceed their round trip.
 	deviation time.Duration
+	// initialExcess is that of the first lookup in a region, until a later response has a smaller one.
+	initialExcess time.Duration
 	// hasContact means that some server has completed a handshake or responded.
 	hasContact bool
 }
@@ -95,6 +99,19 @@ func (r *region) addSample(measured *server) {
 	r.roundTrip = roundTrips[(len(roundTrips)-1)/2]
 }
 
+// recordFirstLookup precedes recordLatency for a lookup whose server has no round trip yet. A server may hold an answer
+// for its certificate. That delay belongs in the timeouts, and not in the distance, which a handshake or the region supplies.
+func (t *distanceTable) recordFirstLookup(now time.Time, lookup *Attempt) {
+	source := lookup.server
+	source.roundTrip = source.region.roundTrip
+	if lookup.hasNewConnection {
+		source.roundTrip = max(lookup.sentAt.Sub(lookup.startedAt)/source.countSetupRoundTrips(), time.Microsecond)
+	}
+	if len(source.region.samples) == 0 && source.roundTrip > 0 {
+		t.initialExcess = max(t.initialExcess, now.Sub(lookup.sentAt)-source.roundTrip)
+	}
+}
+
 // recordLatency takes the time from a request on an open connection to its header. Requests that
 // were late together count once, so that the answers of a server that was paused do not postpone every hedge.
 func (t *distanceTable) recordLatency(source *server, sentAt, now time.Time, shared *sharedDelay) {
@@ -102,6 +119,7 @@ func (t *distanceTable) recordLatency(source *server, sentAt, now time.Time, sha
 	if shared.hidesDistance(now) && latency > source.predictRoundTrip() && source.region.roundTrip > 0 {
 		return
 	}
+	t.initialExcess = min(t.initialExcess, latency-source.roundTrip)
 	if expected := source.roundTrip; expected > 0 {
 		excess := max(latency-expected, 0)
 		if limit := 4*t.deviation + expected + minLatenessMargin; excess > limit {
@@ -127,7 +145,7 @@ func (s *Scheduler) computeResponseTimeout(target *server, needsConnection bool)
 		return s.config.HedgeDelay
 	}
 	roundTrip := cmp.Or(target.roundTrip, target.region.roundTrip, max(maxPlausibleRoundTrip, target.region.lowerBound))
-	timeout := roundTrip + max(minLatenessMargin, min(roundTrip, 20*time.Millisecond), roundTrip/4) + 4*s.distances.deviation
+	timeout := roundTrip + max(minLatenessMargin, min(roundTrip, 20*time.Millisecond), roundTrip/4) + max(4*s.distances.deviation, s.distances.initialExcess)
 	if needsConnection {
 		timeout += target.countSetupRoundTrips() * roundTrip
 	}
@@ -177,11 +195,11 @@ func (s *Scheduler) AssumeRoundTrip(name string, roundTrip time.Duration) {
 }
 
 // ListRegionProbes returns a probe of some of caches, a result of [SelectCaches], in each region whose
-// round trip no request has measured. A read that must leave its region then knows the next nearest.
+// round trip few requests have measured. A read that must leave its region then knows the next nearest.
 func (s *Scheduler) ListRegionProbes(now time.Time, caches map[string][]Mirror) (probes []Probe) {
 	for _, name := range slices.Sorted(maps.Keys(caches)) {
 		known := s.distances.findRegion(name)
-		if known.name == "" || len(known.samples) > 0 || now.Sub(known.probedAt) < regionProbeInterval {
+		if known.name == "" || len(known.samples) >= minRegionSampleCount || now.Sub(known.probedAt) < regionProbeInterval {
 			continue
 		}
 		known.probedAt = now

@@ -121,8 +121,12 @@ func (p Probe) Finish(now time.Time, result Result) {
 	if result.Outcome == Delivered && p.NeedsConnection {
 		target.reachedAt = target.probedAt
 		target.idle.addUsed(p.windowBytes, 0)
-		if len(target.region.samples) == 0 {
-			target.region.roundTrip = max(now.Sub(target.probedAt)/(target.countSetupRoundTrips()+1), time.Microsecond)
+		switch roundTrip := max(now.Sub(target.probedAt)/(target.countSetupRoundTrips()+1), time.Microsecond); {
+		case len(target.region.samples) == 0:
+			target.region.roundTrip = roundTrip
+		case roundTrip < target.region.roundTrip/2: // Delayed samples have made the region seem distant, so no request may go there.
+			target.roundTrip = roundTrip
+			target.region.addSample(target)
 		}
 	}
 	if result.Outcome == Delivered || (!target.isDown() && !target.respondedAt.Before(target.probedAt)) {
