@@ -183,7 +183,7 @@ func (w *backupWriter) appendEpoch(ctx context.Context) error {
 	for chunk := range slices.Chunk(hashes, MaxFetchedPageCount) {
 		var payload []byte
 		for _, hash := range chunk {
-			page, err := w.ledger.pages.stored.Page(hash)
+			page, err := w.ledger.pages.readUncached(hash)
 			if err := errors.Join(err, ctx.Err()); err != nil {
 				return err
 			}

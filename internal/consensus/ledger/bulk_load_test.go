@@ -106,7 +106,7 @@ func recordBulkLoad(b *testing.B, archive membershiptest.Archive, directory stri
 
 func measureUsage() (cpuTime time.Duration, writtenBytes int64) {
 	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)                                        // It fails only for an invalid argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), 512 * int64(usage.Oublock) //nolint:unconvert // Its type depends on the platform.
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
@@ -28,7 +27,7 @@ func (l *Ledger) Commit(next certificate.Certificate, set changeset.Set) error {
 	if next.Header.Epoch <= state.Header.Epoch {
 		return nil
 	}
-	if err := l.commit(state, next, set); err != nil {
+	if err := l.database.use(func() error { return l.commit(state, next, set) }); err != nil {
 		return fmt.Errorf("commit epoch=%d at epoch=%d: %w", next.Header.Epoch, state.Header.Epoch, l.checkMissingPage(state, err))
 	}
 	if err := l.collectGarbage(); err != nil {
@@ -51,12 +50,16 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		return err
 	}
 	update := l.newIndexUpdate(state.Header, header)
-	changes, err := listResultChanges(l, update, result)
-	if err != nil {
+	added := make(manifest.PageSet, len(result.NewPages))
+	added.Add(result.NewPages...)
+	changes := newChangeList(l, update, manifest.LayeredPages{Added: added, Source: l.pages})
+	defer changes.close()
+	if err := changes.addResult(result); err != nil {
 		return err
 	}
 	var ancestors certificate.Ancestors
-	err = changes.writeEpoch(context.Background(), result.Members, func(writes batch) error {
+	byteCount := measureStoredPages(result.NewPages) + hashBytes*(len(result.ObsoletePages)+len(result.DeletedPages)) + len(result.EncodedSet)
+	err = changes.writeEpoch(context.Background(), result.Members, byteCount, func(writes batch) error {
 		if header.AncestorCount > 0 {
 			ancestors = state.ancestors.Append([]signing.Hash{state.HeaderHash}, writeAncestorNodes(writes))
 		}
@@ -64,12 +67,13 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 			writes.set(makeHashKey(pagePrefix, page.Hash()), page.Bytes())
 		}
 		l.markGarbage(writes, result.ObsoletePages)
+		l.markDeleted(writes, result.DeletedPages)
 		writeCertificate(writes, certificate.NewTransition(next, membership.GetVoterKeys(result.Members)))
 		if err := l.pruneCertificates(writes, state.Header.Epoch, header.Epoch); err != nil {
 			return err
 		}
 		if len(result.Set) > 0 {
-			writes.set(makeEpochKey(setPrefix, header.Epoch), signing.Encode(result.Set))
+			writes.set(makeEpochKey(setPrefix, header.Epoch), result.EncodedSet)
 		}
 		if header.Epoch > RecentSetCount {
 			writes.delete(makeEpochKey(setPrefix, header.Epoch-RecentSetCount))
@@ -80,22 +84,32 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 		return err
 	}
 	l.pages.add(result.NewPages...)
-	l.finishUpdate(update, next, ancestors, result.Members, changes.isComplete() && areAllLive(changes.entries))
+	if len(result.EncodedSet) >= minRecentSetBytes {
+		l.pages.bulk.addSet(recentSet{header.Epoch, result.Set, result.EncodedSet, result.ChangeHashes})
+	}
+	l.finishUpdate(update, next, ancestors, result.Members, changes.isAddOnly)
 	return nil
 }
 
-// writeHead writes, in key order, what makes update.target current. storedRoot is the root of the
-// membership that is already stored.
-func (l *Ledger) writeHead(writer keyWriter, update *indexUpdate, members *membership.Membership, storedRoot signing.Hash) {
+// writeHead writes, in key order, what makes update.target current.
+func (l *Ledger) writeHead(writer keyWriter, update *indexUpdate, members *membership.Membership) {
+	version := max(1, members.Format)
+	if !update.stages.isEmpty() {
+		version += stageNumbersVersion
+	}
+	if !update.stages.equals(update.baseStages) {
+		writer.set(stagesKey, signing.Encode(update.stages))
+	}
 	writeShards(writer, update.shards)
-	writer.set(headKey, signing.Encode(head{max(1, members.Format), l.archiveID, update.target.Epoch}))
-	if members.Root() != storedRoot {
+	writer.set(headKey, signing.Encode(head{version, l.archiveID, update.target.Epoch}))
+	if members.Root() != update.base.MembershipRoot {
 		writer.set(membersKey, signing.Encode(members))
 	}
 }
 
 // finishUpdate publishes an epoch that is durable.
 func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificate, ancestors certificate.Ancestors, members *membership.Membership, isAddOnly bool) {
+	l.database.stages.Store(new(update.stages)) // It precedes the shards, so that loadSegments keeps no outdated scan.
 	l.shards.store(update)
 	previous, addOnlyEpochCount := l.Current(), uint64(0)
 	if isAddOnly && latest.Header.RecordHash == previous.Header.RecordHash && members.OnlyExcludes(previous.Members) {
@@ -105,13 +119,12 @@ func (l *Ledger) finishUpdate(update *indexUpdate, latest certificate.Certificat
 	l.proposals.clear()
 }
 
-func areAllLive(entries []manifest.Entry) bool {
-	return !slices.ContainsFunc(entries, func(entry manifest.Entry) bool { return !entry.IsLive() })
-}
-
 // ChangeSet returns the set that led to epoch. The error wraps [ErrNotStored] unless the set is
-// empty and the certificate stored, or this server applied it within the last [RecentSetCount] epochs.
+// empty and the certificate stored, or this server applied it within the last [RecentSetCount] epochs. The caller must not modify it.
 func (l *Ledger) ChangeSet(epoch uint64) (changeset.Set, error) {
+	if recent, ok := l.pages.bulk.findSet(epoch); ok {
+		return recent.set, nil
+	}
 	encoded, err := l.EncodedChangeSet(epoch)
 	if err != nil {
 		return nil, err
@@ -123,8 +136,23 @@ func (l *Ledger) ChangeSet(epoch uint64) (changeset.Set, error) {
 	return set, nil
 }
 
+// ListChangeHashes returns the hash of each change of [Ledger.ChangeSet]. The caller must not modify them.
+func (l *Ledger) ListChangeHashes(epoch uint64) (hashes []signing.Hash, _ error) {
+	if recent, ok := l.pages.bulk.findSet(epoch); ok {
+		return recent.hashes, nil
+	}
+	set, err := l.ChangeSet(epoch)
+	for _, change := range set {
+		hashes = append(hashes, change.Hash())
+	}
+	return hashes, err
+}
+
 // EncodedChangeSet returns the encoding of the result of [Ledger.ChangeSet].
 func (l *Ledger) EncodedChangeSet(epoch uint64) (encoded []byte, err error) {
+	if recent, ok := l.pages.bulk.findSet(epoch); ok {
+		return recent.encoded, nil
+	}
 	ok, err := l.database.get(makeEpochKey(setPrefix, epoch), func(value []byte) error { encoded = bytes.Clone(value); return nil })
 	if ok || err != nil {
 		return encoded, err

@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,6 +27,8 @@ type database struct {
 	fileSystem *failStopFS
 	failure    *failure
 	sequence   writeSequence
+	// stages belongs to the stored head, or during a commit to the one before.
+	stages atomic.Pointer[stageNumbers]
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -123,41 +128,72 @@ func (d *database) get(key []byte, parse func(value []byte) error) (found bool, 
 	return found && err == nil, err
 }
 
-// getAll is get for the key prefix+hash of each of hashes; parse receives the index of the hash.
-// It reads in key order with one iterator, so that each filter and index block is loaded once.
-func (d *database) getAll(prefix string, hashes []signing.Hash, parse func(index int, value []byte) error) error {
-	if len(hashes) == 0 {
+// hashPosition is the index of a hash, after its first 8 bytes, which nearly always decide a comparison.
+type hashPosition struct {
+	prefix uint64
+	index  int
+}
+
+// sortHashes returns the indexes below count in ascending order of getHash.
+func sortHashes(count int, getHash func(index int) *signing.Hash) []hashPosition {
+	order := make([]hashPosition, count)
+	for index := range order {
+		order[index] = hashPosition{binary.BigEndian.Uint64(getHash(index)[:]), index}
+	}
+	slices.SortFunc(order, func(left, right hashPosition) int {
+		if left.prefix != right.prefix {
+			return cmp.Compare(left.prefix, right.prefix)
+		}
+		return bytes.Compare(getHash(left.index)[:], getHash(right.index)[:])
+	})
+	return order
+}
+
+// hashReader reads the keys with one prefix. In ascending order it loads each filter and index block once.
+type hashReader struct {
+	database *database
+	iterator *pebble.Iterator
+	key      []byte
+}
+
+// get is [database.get] for the key of hash.
+func (r *hashReader) get(hash signing.Hash, parse func(value []byte) error) (found bool, _ error) {
+	copy(r.key[len(r.key)-len(hash):], hash[:])
+	if !r.iterator.SeekPrefixGE(r.key) {
+		return false, r.database.checkRead(r.iterator.Error())
+	}
+	value, err := r.iterator.ValueAndErr()
+	if err == nil {
+		err = parse(value)
+	}
+	return err == nil, r.database.checkRead(err)
+}
+
+// readHashes passes read a reader for about keyCount keys with prefix.
+func (d *database) readHashes(prefix string, keyCount int, read func(*hashReader) error) error {
+	if keyCount == 0 {
 		return nil
 	}
-	order := make([]int, len(hashes))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortFunc(order, func(left, right int) int { return bytes.Compare(hashes[left][:], hashes[right][:]) })
 	return d.use(func() error {
 		// A filter of the last level is larger than a block, so it pays only when many keys share it.
-		iterator, err := d.pebble.NewIter(&pebble.IterOptions{UseL6Filters: len(hashes) >= 256})
+		iterator, err := d.pebble.NewIter(&pebble.IterOptions{UseL6Filters: keyCount >= 256})
 		if err != nil {
 			return d.checkRead(err)
 		}
-		key := []byte(prefix)
-		for _, index := range order {
-			var value []byte
-			key = append(key[:len(prefix)], hashes[index][:]...)
-			isFound := iterator.SeekPrefixGE(key)
-			if isFound {
-				value, err = iterator.ValueAndErr()
-			} else {
-				err = iterator.Error()
-			}
-			if isFound && err == nil {
-				err = parse(index, value)
-			}
-			if err != nil {
-				break
+		err = read(&hashReader{d, iterator, makeHashKey(prefix, signing.Hash{})})
+		return cmp.Or(err, d.checkRead(iterator.Close()))
+	})
+}
+
+// getAll is get for the key prefix+hash of each of hashes, in key order; parse receives the index of the hash.
+func (d *database) getAll(prefix string, hashes []signing.Hash, parse func(index int, value []byte) error) error {
+	return d.readHashes(prefix, len(hashes), func(reader *hashReader) error {
+		for _, next := range sortHashes(len(hashes), func(index int) *signing.Hash { return &hashes[index] }) {
+			if _, err := reader.get(hashes[next.index], func(value []byte) error { return parse(next.index, value) }); err != nil {
+				return err
 			}
 		}
-		return d.checkRead(errors.Join(err, iterator.Close()))
+		return nil
 	})
 }
 
@@ -219,7 +255,10 @@ func (d *database) findKeyFromEnd(start, end []byte, keyCount int) (key []byte, 
 }
 
 // keyWriter receives keys and values, and copies them.
-type keyWriter interface{ set(key, value []byte) }
+type keyWriter interface {
+	set(key, value []byte)
+	delete(key []byte)
+}
 
 // batch is a set of writes that take effect together.
 type batch struct{ pebble *pebble.Batch }
@@ -232,11 +271,16 @@ func (b batch) deleteRange(start, end []byte) { _ = b.pebble.DeleteRange(start, 
 // write applies atomically what fill adds to a batch. With [pebble.Sync] the batch, and every
 // earlier one, is durable when it returns nil.
 func (d *database) write(durability *pebble.WriteOptions, fill func(batch) error) error {
+	return d.writeSized(durability, 0, fill)
+}
+
+// writeSized is write for a batch of about byteCount bytes, which would be copied each time that it grew.
+func (d *database) writeSized(durability *pebble.WriteOptions, byteCount int, fill func(batch) error) error {
 	return d.use(func() error {
 		if d.options.ReadOnly {
 			return d.probeFreeSpace()
 		}
-		writes := d.pebble.NewBatch()
+		writes := d.pebble.NewBatchWithSize(byteCount)
 		err := fill(batch{writes})
 		if writes.Len() > memtableBytes/4 {
 			d.cache.expand()

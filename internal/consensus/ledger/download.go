@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -29,7 +28,7 @@ type pageDownload struct {
 	fetch  PageFetcher
 	spool  *pageSpool
 	// entries, unless it is nil, receives every leaf that base lacks.
-	entries *entrySorter
+	entries *changeSorter
 }
 
 func (d *pageDownload) run(ctx context.Context, root signing.Hash) error {
@@ -76,21 +75,19 @@ func (d *pageDownload) storePages(ctx context.Context, hashes []signing.Hash) ([
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	var stored []*manifest.Page
+	stored, err := d.ledger.pages.stored.findPages(hashes)
+	if err != nil {
+		return nil, err
+	}
 	var missing []signing.Hash
-	for _, hash := range hashes {
-		switch page, err := d.ledger.pages.stored.Page(hash); {
-		case err == nil:
-			stored = append(stored, page)
-		case errors.Is(err, manifest.ErrMissingPage):
-			missing = append(missing, hash)
-		default:
-			return nil, err
+	for index, page := range stored {
+		if page == nil {
+			missing = append(missing, hashes[index])
 		}
 	}
+	stored = slices.DeleteFunc(stored, func(page *manifest.Page) bool { return page == nil })
 	var fetched []*manifest.Page
 	if len(missing) > 0 {
-		var err error
 		if fetched, err = d.fetch(ctx, missing); err != nil {
 			return nil, err
 		}
@@ -101,6 +98,8 @@ func (d *pageDownload) storePages(ctx context.Context, hashes []signing.Hash) ([
 	pages, err := append(stored, fetched...), d.spool.add(ctx, fetched)
 	if err == nil && d.entries != nil {
 		err = d.ledger.database.use(func() error { return d.entries.addLeaves(pages) })
+	} else if err == nil && len(fetched) >= minRecentPageCount {
+		d.ledger.pages.bulk.addPages(fetched)
 	}
 	return pages, err
 }

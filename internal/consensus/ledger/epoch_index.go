@@ -3,85 +3,163 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"math"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// An epoch updates the index in one batch if few entries changed, and otherwise rebuilds it in
-// bounded memory. A rebuild takes time in proportion to the whole manifest, so "few" grows with
-// the manifest: otherwise a server that lags during a bulk publish rebuilds again and again.
-const (
-	minIncrementalEntryCount        = 1 << 15
-	defaultMaxIncrementalEntryCount = 1 << 18
-	// rebuildSpeedup is how many entries a rebuild indexes in the time that a batch takes for one.
-	rebuildSpeedup = 4
-)
+// An epoch updates the index in one batch if it has at most this many changes, and otherwise sorts them on disk.
+// Both take time in proportion to the changes.
+const defaultMaxIncrementalEntryCount = 1 << 15
 
 // changeList collects the entries and staged operations that differ between the two epochs of an [indexUpdate].
 type changeList struct {
 	ledger *Ledger
 	update *indexUpdate
 	// pages has those of both epochs.
-	pages   manifest.PageSource
-	entries []manifest.Entry
-	// maxCount is the length of entries beyond which the list is incomplete.
-	maxCount int
-	// mayHaveDiscarded is false if every operation that left a stage was committed.
-	mayHaveDiscarded bool
+	pages manifest.PageSource
+	// changes move to sorted, whose files are in directory, once they exceed maxCount.
+	changes   []objectChange
+	maxCount  int
+	sorted    *changeSorter
+	directory string
+	// isAddOnly is false if an entry or a staged operation has ended.
+	isAddOnly bool
+	// openStages and endedStages are the results of [indexUpdate.numberStages].
+	openStages, endedStages map[string]uint64
 }
 
+// newChangeList returns an empty list. The caller keeps the database open until it has called close.
 func newChangeList(l *Ledger, update *indexUpdate, pages manifest.PageSource) *changeList {
-	indexedCount := int(update.base.FileCount + update.base.StagedCount)
-	return &changeList{ledger: l, update: update, pages: pages, mayHaveDiscarded: true, maxCount: min(l.maxIncrementalEntryCount, max(minIncrementalEntryCount, indexedCount/rebuildSpeedup))}
-}
-
-// listResultChanges returns the changes of result, whose new pages are not yet stored.
-func listResultChanges(l *Ledger, update *indexUpdate, result *changeset.Result) (*changeList, error) {
-	added := manifest.PageSet{}
-	added.Add(result.NewPages...)
-	changes := newChangeList(l, update, layeredPages{added, l.pages})
-	if result.EndsStage {
-		// The end of a stage that changes the manifest is a commit, unless the stage has expired beside other changes.
-		changes.mayHaveDiscarded = len(result.Entries) > 0 || update.base.ManifestRoot == update.target.ManifestRoot
-		return changes, changes.addAll()
+	db := l.database
+	return &changeList{
+		ledger: l, update: update, pages: pages, maxCount: l.maxIncrementalEntryCount, isAddOnly: true,
+		directory: db.fileSystem.PathJoin(db.directory, rebuildDirectoryName),
 	}
-	changes.entries, changes.maxCount = slices.Clip(result.Entries), math.MaxInt // The size of a set bounds them.
-	return changes, changes.addStaged()
 }
 
-func (c *changeList) isComplete() bool { return len(c.entries) <= c.maxCount }
-
-func (c *changeList) addEntry(entry manifest.Entry) bool {
-	if c.isComplete() {
-		c.entries = append(c.entries, entry)
+func (c *changeList) close() {
+	if c.sorted != nil {
+		c.sorted.sorter.close()
+		_ = c.ledger.database.fileSystem.RemoveAll(c.directory) // The next Open removes what remains.
 	}
-	return c.isComplete()
 }
 
-// addAll compares the trees of the two epochs.
-func (c *changeList) addAll() error {
-	tree := manifest.Tree{Root: c.update.target.ManifestRoot, Source: c.pages}
-	if err := tree.ScanChanged("", manifest.Key{}, c.update.base.Epoch, c.addEntry); err != nil {
+func (c *changeList) getTables() (base, target manifest.Table) {
+	return manifest.Table{Root: c.update.base.TableRoot, Source: c.pages}, manifest.Table{Root: c.update.target.TableRoot, Source: c.pages}
+}
+
+func (c *changeList) addChange(change objectChange) {
+	c.isAddOnly = c.isAddOnly && change.kind != unstagedOperation && change.IsLive()
+	if c.sorted != nil {
+		c.sorted.add(&change)
+	} else if c.changes = append(c.changes, change); len(c.changes) > c.maxCount {
+		c.sorted = newChangeSorter(c.ledger.database, c.directory)
+		for index := range c.changes {
+			c.sorted.add(&c.changes[index])
+		}
+		c.changes = nil
+	}
+}
+
+func (c *changeList) loadStages() (err error) {
+	if c.update.base.StagedCount+c.update.target.StagedCount == 0 {
+		return nil
+	}
+	base, target := c.getTables()
+	c.openStages, c.endedStages, err = c.update.numberStages(base, target, c.ledger.minImpliedCount)
+	if err == nil && len(c.endedStages) > 0 {
+		c.update.exceptions, err = loadExceptions(c.ledger.database)
+	}
+	return err
+}
+
+// addResult adds the changes of result, which leads to the target epoch.
+func (c *changeList) addResult(result *changeset.Result) error {
+	base, target := c.update.base, c.update.target
+	if err := c.loadStages(); err != nil {
+		return err
+	}
+	switch {
+	case !result.EndsStage:
+		stagedCount := int(target.StagedCount - min(base.StagedCount, target.StagedCount))
+		c.changes, c.maxCount = make([]objectChange, 0, len(result.Entries)+stagedCount), maxSetChangeCount
+		for _, entry := range result.Entries {
+			c.addChange(objectChange{Entry: entry})
+		}
+	case len(result.Entries) == 0 && base.ManifestRoot != target.ManifestRoot:
+		return c.addCommit()
+	default: // A stage was discarded, or has expired beside other changes.
+		if err := c.addEntries(); err != nil {
+			return err
+		}
+	}
+	return c.addStaged()
+}
+
+// addImport compares the two epochs. entries, unless it is nil, has every entry of the target's manifest.
+func (c *changeList) addImport(entries *changeSorter) error {
+	err := c.loadStages()
+	if entries != nil && c.update.base.ManifestRoot == (signing.Hash{}) {
+		c.sorted, c.isAddOnly = entries, false
+	} else if err == nil {
+		err = c.addEntries()
+	}
+	if err != nil {
 		return err
 	}
 	return c.addStaged()
 }
 
+// maxSetChangeCount is above the entries that one set adds and changes, unless it purges.
+const maxSetChangeCount = 1 << 18
+
+func (c *changeList) scanEntries(visit func(manifest.Entry)) error {
+	tree := manifest.Tree{Root: c.update.target.ManifestRoot, Source: c.pages}
+	return tree.ScanChanged("", manifest.Key{}, c.update.base.Epoch, func(entry manifest.Entry) bool { visit(entry); return true })
+}
+
+// addEntries compares the manifests of the two epochs.
+func (c *changeList) addEntries() error {
+	return c.scanEntries(func(entry manifest.Entry) { c.addChange(objectChange{Entry: entry}) })
+}
+
+// addCommit adds the changes of one epoch that commits a stage. Each new entry was an operation, so it does not read the stage.
+func (c *changeList) addCommit() error {
+	epoch := c.update.target.Epoch
+	for _, number := range c.endedStages {
+		c.update.recordCommit(number, epoch)
+	}
+	c.isAddOnly = false
+	return c.scanEntries(func(entry manifest.Entry) {
+		if entry.AddedEpoch == epoch && len(c.endedStages) > 0 && !c.update.exceptions.mayContain(entry.Object.ID) {
+			c.update.recordImplied(entry.Object.ID, epoch)
+			return
+		}
+		if c.addChange(objectChange{Entry: entry}); entry.AddedEpoch == epoch {
+			c.addChange(objectChange{Entry: manifest.Entry{Object: entry.Object}, kind: unstagedOperation})
+		}
+	})
+}
+
 // addStaged compares the tables, and stores the record of each object that left a stage without being committed.
 // That record has no effect while the index has the object.
 func (c *changeList) addStaged() error {
-	base, target := c.update.base, c.update.target
-	if base.StagedCount+target.StagedCount == 0 {
+	target := c.update.target
+	if c.update.base.StagedCount+target.StagedCount == 0 {
 		return nil
 	}
-	tree, table := manifest.Tree{Root: target.ManifestRoot, Source: c.pages}, manifest.Table{Root: target.TableRoot, Source: c.pages}
-	if err := scanStagedEntries(table, base.Epoch, c.addEntry); err != nil || (!c.isComplete() && !c.mayHaveDiscarded) {
+	baseTable, targetTable := c.getTables()
+	err := scanStaged(targetTable, c.update.base.Epoch, func(staged stagedObject) bool {
+		c.addChange(objectChange{staged.toEntry(), stagedOperation, c.openStages[staged.prefix]})
+		return true
+	})
+	if err != nil {
 		return err
 	}
 	var discarded []indexRecord
@@ -89,13 +167,18 @@ func (c *changeList) addStaged() error {
 		defer func() { discarded = discarded[:0] }()
 		return writeDiscarded(c.ledger.database, discarded)
 	}
-	err := scanUnstaged(manifest.Table{Root: base.TableRoot, Source: c.pages}, table, func(operation changeset.Operation, addedEpoch uint64) error {
-		c.addEntry(newStagedEntry(operation, addedEpoch, target.Epoch))
-		latest, _, err := tree.Latest(operation.Path)
-		if err != nil || latest.Object == operation.Object {
+	entries := manifest.NewEntryFinder(manifest.Tree{Root: target.ManifestRoot, Source: c.pages})
+	err = scanUnstaged(baseTable, targetTable, func(staged stagedObject) error {
+		number := c.endedStages[staged.prefix]
+		c.addChange(objectChange{staged.toEntry(), unstagedOperation, number})
+		latest, _, err := entries.Lookup(staged.path, manifest.NewestEpoch)
+		if latest.Object == staged.object && number != 0 && latest.AddedEpoch > c.update.base.Epoch {
+			c.update.recordCommit(number, latest.AddedEpoch) // Any epoch is safe, since isImplied compares it with each entry.
+		}
+		if err != nil || latest.Object == staged.object {
 			return err
 		}
-		record := ObjectRecord{Object: operation.Object, AddedEpoch: addedEpoch, RetiredEpoch: target.Epoch, RetiredUnix: target.Time().Unix()}
+		record := ObjectRecord{Object: staged.object, AddedEpoch: staged.epoch, RetiredEpoch: target.Epoch, RetiredUnix: target.Time().Unix()}
 		if discarded = append(discarded, indexRecord{ObjectRecord: record}); len(discarded) < scanBatchEntryCount {
 			return nil
 		}
@@ -104,20 +187,36 @@ func (c *changeList) addStaged() error {
 	return cmp.Or(err, flushDiscarded())
 }
 
-// writeEpoch makes the later epoch the stored one, durably. fill adds what is harmless without
-// the new head, so that a rebuild of the index can follow it separately.
-func (c *changeList) writeEpoch(ctx context.Context, members *membership.Membership, fill func(batch) error) error {
-	l := c.ledger
-	err := l.database.write(pebble.Sync, func(writes batch) error {
-		if err := fill(writes); err != nil || !c.isComplete() {
+// isImplied reports whether changed, which are all changes of id, only publish a pending record as the number of its stage does.
+func (u *indexUpdate) isImplied(id content.ID, changed []objectChange) (epoch uint64, _ bool) {
+	if len(changed) != 2 {
+		return 0, false
+	}
+	entry, operation := &changed[0], &changed[1]
+	if entry.kind != changedEntry {
+		entry, operation = operation, entry
+	}
+	epoch = u.stages.CommitEpochs[operation.stageNumber]
+	return epoch, entry.kind == changedEntry && operation.kind == unstagedOperation && entry.Path == operation.Path &&
+		entry.AddedEpoch == epoch && entry.IsLive() && !u.exceptions.mayContain(id)
+}
+
+// writeEpoch makes the later epoch the stored one, durably. fill adds about byteCount bytes that are harmless without
+// the new head, so that the index can follow them separately.
+func (c *changeList) writeEpoch(ctx context.Context, members *membership.Membership, byteCount int, fill func(batch) error) error {
+	const changeBytes, shardBytes = 224, 32 // These are typical.
+	l, shardCount := c.ledger, min(len(c.update.shards)+len(c.changes), c.ledger.genesis.Policy.ShardCount())
+	err := l.database.writeSized(pebble.Sync, byteCount+changeBytes*len(c.changes)+shardBytes*shardCount, func(writes batch) error {
+		if err := fill(writes); err != nil || c.sorted != nil {
 			return err
 		}
-		err := l.writeIndex(writes, c.update, c.entries)
-		l.writeHead(writes, c.update, members, c.update.base.MembershipRoot)
+		err := l.writeIndex(writes, c.update, c.changes)
+		l.writeHead(writes, c.update, members)
 		return err
 	})
-	if err != nil || c.isComplete() {
+	if err != nil || c.sorted == nil {
 		return err
 	}
-	return l.rebuildIndex(ctx, c.update, members)
+	c.update.dropsSegments = true
+	return c.ingestIndex(ctx, members)
 }

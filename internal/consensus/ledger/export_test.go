@@ -3,11 +3,16 @@ package ledger
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
-// SetMaxIncrementalEntryCount lowers the size from which an import rebuilds the index.
+// SetMaxIncrementalEntryCount lowers the size from which an update of the index is sorted on disk.
 func (l *Ledger) SetMaxIncrementalEntryCount(count int) { l.maxIncrementalEntryCount = count }
+
+// SetMinImpliedCount sets the size from which the commit of a stage leaves pending records as they are.
+func (l *Ledger) SetMinImpliedCount(count uint64) { l.minImpliedCount = count }
 
 // SetRecentCertificateCount lowers the number of epochs whose certificates are all kept.
 func (l *Ledger) SetRecentCertificateCount(count uint64) { l.recentCertificateCount = count }
@@ -39,6 +44,35 @@ func (l *Ledger) CountKeys(t testing.TB, prefix string) (count int) {
 	return count
 }
 
+// CountImpliedRecords returns the number of pending records whose stage is committed.
+func (l *Ledger) CountImpliedRecords(t testing.TB) (count int) {
+	t.Helper()
+	require.NoError(t, l.database.scan([]byte(objectPrefix), makePrefixEnd(objectPrefix), func(key, value []byte) (bool, error) {
+		record, err := parseIndexRecord(key[len(objectPrefix):], value)
+		if l.database.stages.Load().CommitEpochs[record.stageNumber] != 0 {
+			count++
+		}
+		return true, err
+	}))
+	return count
+}
+
+// ConvertToEarlierLayout rewrites the index as a release without stage numbers would have written it.
+func (l *Ledger) ConvertToEarlierLayout(t testing.TB) {
+	t.Helper()
+	require.NoError(t, l.database.write(pebble.Sync, func(writes batch) error {
+		writes.delete(stagesKey)
+		writes.deleteRange([]byte(exceptionPrefix), makePrefixEnd(exceptionPrefix))
+		return l.database.scan([]byte(objectPrefix), makePrefixEnd(objectPrefix), func(key, value []byte) (bool, error) {
+			record, err := l.database.stages.Load().parseRecord(key[len(objectPrefix):], value)
+			record.stageNumber, record.pendingPath = 0, ""
+			writes.set(key, record.appendValue(nil))
+			return true, err
+		})
+	}))
+	l.database.stages.Store(&stageNumbers{})
+}
+
 // Flush moves the memtable to a table file.
 func (l *Ledger) Flush() error { return l.database.use(l.database.pebble.Flush) }
 
@@ -48,6 +82,7 @@ const (
 	GarbagePrefix = garbagePrefix
 	AliasPrefix   = aliasPrefix
 
+	ExceptionPrefix     = exceptionPrefix
 	CertificatePrefix   = certificatePrefix
 	SetPrefix           = setPrefix
 	EmptyEpochPrefix    = emptyEpochPrefix

@@ -20,17 +20,29 @@ const (
 	// maxCollectedPageCount bounds the delay that one collection adds to a commit.
 	maxCollectedPageCount = 8192
 	hashBytes             = len(signing.Hash{})
+	// deletedMarker follows the garbageKeyBytes of the key of a list of markDeleted.
+	deletedMarker   = "d"
+	garbageKeyBytes = len(garbagePrefix) + 8 + hashBytes
 )
 
 // markGarbage lists pages for deletion after PageRetention, and returns the keys of the lists.
 // A listed page that is then part of the current epoch is kept, so listing one is always safe.
 func (l *Ledger) markGarbage(writes batch, hashes []signing.Hash) (keys [][]byte) {
+	return l.writeGarbageLists(writes, hashes, "")
+}
+
+// markDeleted is markGarbage for pages that no later epoch can have. The collector then need not read them.
+func (l *Ledger) markDeleted(writes batch, hashes []signing.Hash) {
+	l.writeGarbageLists(writes, hashes, deletedMarker)
+}
+
+func (l *Ledger) writeGarbageLists(writes batch, hashes []signing.Hash, marker string) (keys [][]byte) {
 	for chunk := range slices.Chunk(hashes, maxCollectedPageCount/8) {
 		value := make([]byte, 0, len(chunk)*hashBytes)
 		for _, hash := range chunk {
 			value = append(value, hash[:]...)
 		}
-		key := append(makeGarbageKey(l.options.Now()), chunk[0][:]...)
+		key := append(append(makeGarbageKey(l.options.Now()), chunk[0][:]...), marker...)
 		writes.set(key, value)
 		keys = append(keys, key)
 	}
@@ -55,18 +67,22 @@ func (l *Ledger) collectGarbage() error {
 		return nil
 	}
 	var keys [][]byte
-	var hashes []signing.Hash
+	var hashes, deleted []signing.Hash
 	err := l.database.scan([]byte(garbagePrefix), makeGarbageKey(now.Add(-PageRetention)), func(key, value []byte) (bool, error) {
 		if len(value)%hashBytes != 0 {
 			return false, errors.New("the list of pages is truncated")
 		}
 		keys = append(keys, bytes.Clone(key))
 		for hash := range slices.Chunk(value, hashBytes) {
-			hashes = append(hashes, signing.Hash(hash))
+			if len(key) > garbageKeyBytes {
+				deleted = append(deleted, signing.Hash(hash))
+			} else {
+				hashes = append(hashes, signing.Hash(hash))
+			}
 		}
-		return len(hashes) < maxCollectedPageCount, nil
+		return len(hashes)+len(deleted) < maxCollectedPageCount, nil
 	})
-	if len(hashes) < maxCollectedPageCount {
+	if len(hashes)+len(deleted) < maxCollectedPageCount {
 		l.nextCollection = now.Add(collectionInterval)
 	}
 	if err != nil || len(keys) == 0 {
@@ -75,6 +91,9 @@ func (l *Ledger) collectGarbage() error {
 	return l.database.write(pebble.NoSync, func(writes batch) error {
 		for _, key := range keys {
 			writes.delete(key)
+		}
+		for _, hash := range deleted {
+			writes.delete(makeHashKey(pagePrefix, hash))
 		}
 		return l.deleteUnreferencedPages(writes, hashes)
 	})

@@ -54,10 +54,10 @@ func downloadAndInstall(ctx context.Context, l *Ledger, base *State, verified ce
 	spool := &pageSpool{ledger: l, directory: db.fileSystem.PathJoin(db.directory, importDirectoryName), flushedAt: l.options.Now()}
 	defer func() { _ = db.use(func() error { return db.fileSystem.RemoveAll(spool.directory) }) }() // The next Open removes what remains.
 	// A first synchronization sees every entry, and sorts them at once. A later scan would read the pages in random order.
-	var entries *entrySorter
-	if base.Header.ManifestRoot == (signing.Hash{}) && !db.options.ReadOnly && target.FileCount > uint64(min(minIncrementalEntryCount, l.maxIncrementalEntryCount)) {
-		entries = newEntrySorter(db, spool.directory)
-		defer entries.close()
+	var entries *changeSorter
+	if base.Header.ManifestRoot == (signing.Hash{}) && !db.options.ReadOnly && target.FileCount > uint64(l.maxIncrementalEntryCount) {
+		entries = newChangeSorter(db, spool.directory)
+		defer entries.sorter.close()
 	}
 	err := (&pageDownload{l, l.newTree(base.Header.ManifestRoot), fetch, spool, entries}).run(ctx, target.ManifestRoot)
 	if err == nil {
@@ -66,7 +66,7 @@ func downloadAndInstall(ctx context.Context, l *Ledger, base *State, verified ce
 	if err := cmp.Or(l.checkMissingPage(base, err), spool.flush(ctx)); err != nil {
 		return err
 	}
-	return l.install(ctx, verified, ancestors, members, spool.garbageKeys, entries)
+	return db.use(func() error { return l.install(ctx, verified, ancestors, members, spool.garbageKeys, entries) })
 }
 
 // verifiedAdvance is a result of [certificate.VerifyCertificates], with the hash of its arguments.
@@ -112,8 +112,8 @@ func checkEarlyDescent(state *State, target manifest.Tree, members *membership.M
 }
 
 // install makes the last epoch of verified current. Every page of its manifest is stored. stagedKeys are
-// garbage lists of pages that belong to that manifest. entries is [indexUpdate.sortedEntries].
-func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain, newAncestors ancestorUpdate, members *membership.Membership, stagedKeys [][]byte, entries *entrySorter) error {
+// garbage lists of pages that belong to that manifest. entries, unless it is nil, has every entry of it.
+func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain, newAncestors ancestorUpdate, members *membership.Membership, stagedKeys [][]byte, entries *changeSorter) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	state, latest := l.Current(), verified.Chain.Latest
@@ -133,12 +133,12 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 		return l.checkMissingPage(state, err)
 	}
 	update := l.newIndexUpdate(state.Header, latest.Header)
-	update.sortedEntries = entries
 	changes := newChangeList(l, update, l.pages)
-	if err := changes.addAll(); err != nil {
+	defer changes.close()
+	if err := changes.addImport(entries); err != nil {
 		return l.checkMissingPage(state, err)
 	}
-	err = changes.writeEpoch(ctx, members, func(writes batch) error {
+	err = changes.writeEpoch(ctx, members, hashBytes*len(obsoletePages), func(writes batch) error {
 		for _, transition := range verified.Chain.Transitions {
 			writeCertificate(writes, transition)
 		}
@@ -157,7 +157,7 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 	if err != nil {
 		return l.checkMissingPage(state, err)
 	}
-	l.finishUpdate(update, latest, ancestors, members, changes.isComplete() && areAllLive(changes.entries))
+	l.finishUpdate(update, latest, ancestors, members, changes.isAddOnly)
 	return l.database.write(pebble.NoSync, func(writes batch) error {
 		for _, key := range stagedKeys {
 			writes.delete(key)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -9,7 +8,26 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
+
+// changeKind says what an [objectChange] is.
+type changeKind uint8
+
+const (
+	changedEntry changeKind = iota
+	// These two have only the Object of an entry, and the Path and the AddedEpoch of their row.
+	stagedOperation
+	unstagedOperation
+)
+
+// objectChange is an entry or an operation that differs between two epochs.
+type objectChange struct {
+	manifest.Entry
+	kind changeKind
+	// stageNumber is that of an operation's stage, or 0. An unstagedOperation has it only if its stage has ended.
+	stageNumber uint64
+}
 
 // indexUpdate computes the index of the epoch target from that of the earlier epoch base.
 type indexUpdate struct {
@@ -17,16 +35,31 @@ type indexUpdate struct {
 	shardBits    int
 	// findShard returns a shard's summary in base. shards holds the changed summaries.
 	findShard func(shard uint32) ShardSummary
-	shards    map[uint32]ShardSummary
-	// A rebuild starts from an empty index instead of base, and lists no segmentChanges.
-	isRebuild      bool
+	shards    map[uint32]*ShardSummary
+	// dropsSegments is set if the update is too large to list its segmentChanges.
+	dropsSegments  bool
 	segmentChanges []segmentChange
-	// sortedEntries, unless it is nil, has every entry of the manifest of target, which saves a rebuild its scan.
-	sortedEntries *entrySorter
+	// baseStages and exceptions are those of base, and stages those of target.
+	baseStages *stageNumbers
+	stages     stageNumbers
+	exceptions exceptionSet
+	// These are reused for each object.
+	key, value []byte
+	entries    []manifest.Entry
 }
 
 func (l *Ledger) newIndexUpdate(base, target certificate.Header) *indexUpdate {
-	return &indexUpdate{base: base, target: target, shardBits: l.genesis.Policy.ShardBits, findShard: l.ShardSummary, shards: map[uint32]ShardSummary{}}
+	stages := l.database.stages.Load()
+	return &indexUpdate{
+		base: base, target: target, shardBits: l.genesis.Policy.ShardBits, findShard: l.ShardSummary, shards: map[uint32]*ShardSummary{},
+		baseStages: stages, stages: *stages,
+	}
+}
+
+// formatKey is [makeHashKey] with a result that is valid until the next call.
+func (u *indexUpdate) formatKey(prefix string, hash signing.Hash) []byte {
+	u.key = append(append(u.key[:0], prefix...), hash[:]...)
+	return u.key
 }
 
 // readableRange is a range of epochs, without its end, in which one version was readable.
@@ -53,13 +86,10 @@ func listReadableRanges(entries []manifest.Entry) []readableRange {
 	return ranges
 }
 
-// writeObject writes the record, if it still exists, and the new aliases of one object, and updates its shard. prior is
-// its record in base (zero if it has none), and changed are its entries and staged operations that changed after base.
+// writeObject writes the keys of one object, and updates its shard. prior is its record in base (zero if it has none),
+// record is that with the staged operations of target, and changed are its entries that changed after base.
 // readable holds the location of one unchanged readable version, a live one if possible, or is empty.
-func (u *indexUpdate) writeObject(objects, aliases, purges keyWriter, prior indexRecord, changed []manifest.Entry, readable []location) (exists bool) {
-	record := prior
-	record.Object = changed[0].Object
-	changed = record.applyStaged(changed)
+func (u *indexUpdate) writeObject(writer keyWriter, prior, record indexRecord, changed []manifest.Entry, readable []location) {
 	for _, entry := range changed {
 		record.PurgedEpoch = max(record.PurgedEpoch, entry.PurgedEpoch)
 	}
@@ -88,90 +118,115 @@ func (u *indexUpdate) writeObject(objects, aliases, purges keyWriter, prior inde
 		record.RetiredEpoch, record.RetiredUnix = 0, 0
 	}
 	u.updateShard(prior.toStored(), record.toStored())
+	object := record.Object
+	if record.isException() {
+		writer.set(u.formatKey(exceptionPrefix, object.ID), nil)
+	} else if prior.isException() {
+		writer.delete(u.formatKey(exceptionPrefix, object.ID))
+	}
 	if !record.exists() {
-		return false
+		writer.delete(u.formatKey(objectPrefix, object.ID))
+		writer.delete(u.formatKey(sha256Prefix, object.SHA256))
+		return
 	}
-	var buffer [256]byte
-	objects.set(makeHashKey(objectPrefix, record.Object.ID), record.appendValue(buffer[:0]))
-	writeAliases(aliases, record.ObjectRecord, readable)
+	if !prior.exists() {
+		u.value = append(u.value[:0], object.ID[:]...)
+		writer.set(u.formatKey(sha256Prefix, object.SHA256), u.value)
+	}
+	u.value = record.appendValue(u.value[:0])
+	writer.set(u.formatKey(objectPrefix, object.ID), u.value)
+	writeAliases(writer, record.ObjectRecord, readable)
 	if record.PurgedEpoch != prior.PurgedEpoch {
-		purges.set(makeHashKey(purgePrefix, record.Object.ID), nil)
+		writer.set(u.formatKey(purgePrefix, object.ID), nil)
 	}
-	return true
+}
+
+// editShard returns the summary of the shard of id, after it has recorded there an object that was added in addedEpoch.
+func (u *indexUpdate) editShard(id content.ID, addedEpoch uint64) *ShardSummary {
+	shard := content.Shard(id, u.shardBits)
+	summary := u.shards[shard]
+	if summary == nil {
+		summary = new(u.findShard(shard))
+		u.shards[shard] = summary
+	}
+	if addedEpoch > summary.LastAddedEpoch {
+		summary.LastAddedEpoch, summary.LastAddedTime = addedEpoch, u.base.Time()
+		if addedEpoch == u.target.Epoch {
+			summary.LastAddedTime = u.target.Time()
+		}
+	}
+	return summary
 }
 
 func (u *indexUpdate) updateShard(prior, record ObjectRecord) {
-	shard := content.Shard(record.Object.ID, u.shardBits)
-	summary, ok := u.shards[shard]
-	if !u.isRebuild {
+	if !u.dropsSegments {
 		change := segmentChange{id: record.Object.ID}
 		change.delta.add(prior, -1)
 		change.delta.add(record, 1)
 		u.segmentChanges = append(u.segmentChanges, change)
-		if !ok {
-			summary = u.findShard(shard)
-		}
 	}
+	summary := u.editShard(record.Object.ID, record.AddedEpoch)
 	summary.addObject(prior, -1)
 	summary.addObject(record, 1)
-	if record.AddedEpoch > summary.LastAddedEpoch {
-		summary.LastAddedEpoch, summary.LastAddedTime = record.AddedEpoch, u.base.Time()
-		if record.AddedEpoch == u.target.Epoch {
-			summary.LastAddedTime = u.target.Time()
-		}
-	}
-	u.shards[shard] = summary
 }
 
-// groupByID sorts entries by ID and calls visit with the entries of each.
-func groupByID(entries []manifest.Entry, visit func([]manifest.Entry) error) error {
-	slices.SortFunc(entries, func(left, right manifest.Entry) int { return bytes.Compare(left.Object.ID[:], right.Object.ID[:]) })
-	for len(entries) > 0 {
-		count := 1
-		for count < len(entries) && entries[count].Object.ID == entries[0].Object.ID {
-			count++
-		}
-		if err := visit(entries[:count]); err != nil {
-			return err
-		}
-		entries = entries[count:]
-	}
-	return nil
+// recordImplied updates the shard of a pending record that the commit of its stage in epoch publishes.
+func (u *indexUpdate) recordImplied(id content.ID, epoch uint64) {
+	u.dropsSegments = true
+	u.editShard(id, epoch)
 }
 
-// writeIndex adds to writes the index changes for entries: all that changed after update.base.
-func (l *Ledger) writeIndex(writes batch, update *indexUpdate, entries []manifest.Entry) error {
-	priors, err := l.lookupRecords(entries)
-	if err != nil {
-		return err
+// writeIndex passes writer the keys for changes, in order of ID. They are all changes after update.base of their objects.
+func (l *Ledger) writeIndex(writer keyWriter, update *indexUpdate, changes []objectChange) error {
+	order := sortHashes(len(changes), func(index int) *signing.Hash { return &changes[index].Object.ID })
+	if !update.dropsSegments {
+		update.segmentChanges = slices.Grow(update.segmentChanges, len(changes))
 	}
-	return groupByID(entries, func(changed []manifest.Entry) (err error) {
-		object := changed[0].Object
-		prior, exists := priors[object.ID]
-		var unchanged []location
-		if !exists {
-			writes.set(makeHashKey(sha256Prefix, object.SHA256), object.ID[:])
-		} else if prior.isPublished() && prior.IsLive() {
-			unchanged, err = l.removeChangedAliases(writes, prior.ObjectRecord, changed, update.base.Epoch)
-			if err != nil {
+	return l.database.readHashes(objectPrefix, len(changes), func(reader *hashReader) error {
+		var changed []objectChange
+		for position, next := range order {
+			changed = append(changed, changes[next.index])
+			if position+1 < len(order) && order[position+1].prefix == next.prefix && changes[order[position+1].index].Object.ID == changed[0].Object.ID {
+				continue
+			}
+			if err := l.updateObject(reader, writer, update, changed); err != nil {
 				return err
 			}
-		}
-		if !update.writeObject(writes, writes, writes, prior, changed, unchanged) {
-			writes.delete(makeHashKey(objectPrefix, object.ID))
-			writes.delete(makeHashKey(sha256Prefix, object.SHA256))
+			changed = changed[:0]
 		}
 		return nil
 	})
 }
 
+// updateObject is writeIndex for the changes of one object.
+func (l *Ledger) updateObject(reader *hashReader, writer keyWriter, update *indexUpdate, changed []objectChange) error {
+	id := changed[0].Object.ID
+	if epoch, ok := update.isImplied(id, changed); ok {
+		update.recordImplied(id, epoch)
+		return nil
+	}
+	var prior indexRecord
+	_, err := reader.get(id, func(value []byte) (err error) { prior, err = update.baseStages.parseRecord(id[:], value); return err })
+	record := prior
+	record.Object = changed[0].Object
+	update.entries = record.applyStaged(update.entries[:0], changed)
+	var unchanged []location
+	if err == nil && prior.isPublished() && prior.IsLive() {
+		unchanged, err = l.removeChangedAliases(writer, prior.ObjectRecord, update.entries, update.base.Epoch)
+	}
+	if err == nil {
+		update.writeObject(writer, prior, record, update.entries, unchanged)
+	}
+	return err
+}
+
 // removeChangedAliases deletes the aliases that the entries of changed had in baseEpoch. It returns
 // the location of at most one unchanged readable version, which then has no alias either.
-func (l *Ledger) removeChangedAliases(writes batch, prior ObjectRecord, changed []manifest.Entry, baseEpoch uint64) ([]location, error) {
+func (l *Ledger) removeChangedAliases(writes keyWriter, prior ObjectRecord, changed []manifest.Entry, baseEpoch uint64) ([]location, error) {
 	id, isChanged := prior.Object.ID, map[location]bool{}
 	for _, entry := range changed {
 		wasReadable := entry.IsLiveAt(baseEpoch) || (entry.StoredEpoch() <= baseEpoch && (!entry.IsRetired() || baseEpoch < entry.RetiredEpoch))
-		if alias := locateEntry(entry, baseEpoch); wasReadable && entry.Path != "" {
+		if alias := locateEntry(entry, baseEpoch); wasReadable {
 			isChanged[alias] = true
 			if alias != prior.location() {
 				writes.delete(makeAliasKey(id, alias))

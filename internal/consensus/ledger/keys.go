@@ -6,16 +6,16 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// Key prefixes. Integers in keys are big-endian. Everything under indexPrefix describes the
-// current epoch only, and a rebuild replaces that whole range atomically.
+// Key prefixes. Integers in keys are big-endian. Every key that starts with "i" describes the
+// current epoch only, and changes atomically.
 const (
-	ancestorPrefix    = "a" // level, index -> value of a certificate.AncestorNode
-	certificatePrefix = "c" // epoch -> certificate.Certificate
-	emptyEpochPrefix  = "e" // epoch -> certificate.Certificate, if the epoch is recent and its change set empty
-	garbagePrefix     = "g" // time in nanoseconds, first hash -> hashes of pages that may be unreferenced
-	indexPrefix       = "i"
+	ancestorPrefix    = "a"  // level, index -> value of a certificate.AncestorNode
+	certificatePrefix = "c"  // epoch -> certificate.Certificate
+	emptyEpochPrefix  = "e"  // epoch -> certificate.Certificate, if the epoch is recent and its change set empty
+	garbagePrefix     = "g"  // time in nanoseconds, first hash, perhaps deletedMarker -> hashes of pages that may be unreferenced
 	aliasPrefix       = "ia" // ID, location -> nothing: a readable version other than that of the ObjectRecord
 	sha256Prefix      = "ih" // SHA-256 -> ID
+	exceptionPrefix   = "im" // ID -> nothing: a staged object whose record is not pending
 	objectPrefix      = "io" // ID -> indexRecord
 	purgePrefix       = "ip" // ID -> nothing: an object with a purged version
 	shardPrefix       = "is" // shard -> ShardSummary
@@ -30,6 +30,7 @@ const (
 var (
 	firstPrunedEpochKey = []byte("f") // -> the epoch before which no key of certificatePrefix is deleted
 
+	stagesKey  = []byte("iq") // -> stageNumbers
 	headKey    = []byte("it") // -> head
 	membersKey = []byte("iu") // -> membership.Membership, once it differs from that of the genesis
 )
@@ -40,10 +41,6 @@ func makeEpochKey(prefix string, epoch uint64) []byte {
 
 func makeHashKey(prefix string, hash signing.Hash) []byte {
 	return append(append(make([]byte, 0, len(prefix)+len(hash)), prefix...), hash[:]...)
-}
-
-func makeShardKey(shard uint32) []byte {
-	return binary.BigEndian.AppendUint32([]byte(shardPrefix), shard)
 }
 
 // makePrefixEnd returns the first key after every key that starts with prefix, one of the constants above.

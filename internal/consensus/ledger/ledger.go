@@ -110,10 +110,13 @@ func (s *State) Checkpoint() certificate.Checkpoint {
 // Superseded returns a channel that is closed once a later epoch is current.
 func (s *State) Superseded() <-chan struct{} { return s.superseded }
 
+// stageNumbersVersion makes a release without [stageNumbers] refuse the ledger. It is above every format.
+const stageNumbersVersion = 100
+
 // head is the record that names the current epoch.
 type head struct {
 	// Version is the archive's format, so that a release without that format refuses the ledger, and does not take it for damaged.
-	// Earlier releases wrote 1 for the format of the genesis.
+	// Earlier releases wrote 1 for the format of the genesis. stageNumbersVersion is added while records may be pending.
 	Version   int          `cbor:"1,keyasint"`
 	ArchiveID signing.Hash `cbor:"2,keyasint"`
 	Epoch     uint64       `cbor:"3,keyasint"`
@@ -140,6 +143,7 @@ type Ledger struct {
 	// importMutex serializes imports. Holding it also suspends the deletion of pages.
 	importMutex              sync.Mutex
 	maxIncrementalEntryCount int
+	minImpliedCount          uint64
 	// writeMutex serializes changes of state, and guards nextCollection.
 	writeMutex     sync.Mutex
 	nextCollection time.Time
@@ -192,7 +196,7 @@ func OpenReadOnly(directory string, genesis membership.Genesis, options Options)
 func loadLedger(db *database, genesis membership.Genesis, options Options) (*Ledger, error) {
 	l := &Ledger{genesis: genesis, archiveID: genesis.ArchiveID(), options: options, database: db, pages: newPageCache(db, options.CacheBytes/2)}
 	l.maxIncrementalEntryCount, l.recentCertificateCount = defaultMaxIncrementalEntryCount, RecentCertificateCount
-	l.changeCertificateCount, l.retiredPaths = ChangeCertificateCount, newRetiredPathCache()
+	l.changeCertificateCount, l.retiredPaths, l.minImpliedCount = ChangeCertificateCount, newRetiredPathCache(), defaultMinImpliedCount
 	if err := l.loadState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", db.directory, err), db.close())
 	}
@@ -204,11 +208,16 @@ func (l *Ledger) loadState() error {
 	switch {
 	case err != nil:
 		return err
-	case ok && current.Version > membership.LatestFormat:
+	case ok && (current.Version%stageNumbersVersion > membership.LatestFormat || current.Version >= 2*stageNumbersVersion):
 		return fmt.Errorf("format version=%d, expected at most %d; it was written by a later release", current.Version, membership.LatestFormat)
 	case ok && current.ArchiveID != l.archiveID:
 		return fmt.Errorf("it belongs to archive %s, and the archive file names %s", current.ArchiveID, l.archiveID)
 	}
+	stages, _, err := getDecoded[stageNumbers](l.database, stagesKey)
+	if err != nil {
+		return err
+	}
+	l.database.stages.Store(&stages)
 	if err := l.shards.load(l.database, l.genesis.Policy.ShardCount()); err != nil {
 		return err
 	}
@@ -259,7 +268,10 @@ func (l *Ledger) publishState(latest certificate.Certificate, ancestors certific
 }
 
 // Close waits for running reads and writes, and releases the database. It is idempotent.
-func (l *Ledger) Close() error { return l.database.close() }
+func (l *Ledger) Close() error {
+	defer l.pages.bulk.clear()
+	return l.database.close()
+}
 
 // Failed delivers one error when the ledger becomes unusable: [ErrCorrupt], [ErrUnreadable] or a failed write. The
 // owner then closes it and opens it again. A full disk is not a failure: commits wait for space.
@@ -300,5 +312,6 @@ func (l *Ledger) newRules(state *State) changeset.State {
 	return changeset.State{
 		ArchiveID: l.archiveID, Policy: state.Members.ResolvePolicy(l.genesis.Policy), Header: state.Header, Members: state.Members,
 		Ancestors: state.ancestors, Tree: state.Tree, Table: state.Table, Objects: objectIndex{l}, Pages: pageSpill{l, state.Header.Epoch + 1},
+		MaxUnstoredBytes: unstoredBytesPerEntry * l.maxIncrementalEntryCount,
 	}
 }

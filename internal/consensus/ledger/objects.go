@@ -79,12 +79,15 @@ func parseNumbers(data []byte, numbers []uint64) ([]byte, error) {
 func (r indexRecord) appendValue(buffer []byte) []byte {
 	buffer = append(buffer, r.Object.SHA256[:]...)
 	buffer = appendNumbers(buffer, uint64(r.Object.Size), r.AddedEpoch, r.RetiredEpoch, uint64(r.RetiredUnix))
-	buffer = append(buffer, r.Path...)
+	buffer = append(append(buffer, r.Path...), r.pendingPath...)
 	if r.VersionEpoch != 0 || r.PurgedEpoch != 0 || r.stagedCount != 0 { // No path contains NUL.
 		buffer = appendNumbers(append(buffer, 0), r.VersionEpoch, r.PurgedEpoch)
 	}
 	if r.stagedCount != 0 {
 		buffer = appendNumbers(buffer, r.stagedCount, r.stagedEpoch)
+	}
+	if r.stageNumber != 0 {
+		buffer = appendNumbers(buffer, r.stageNumber)
 	}
 	return buffer
 }
@@ -93,20 +96,27 @@ func parseIndexRecord(id, value []byte) (indexRecord, error) {
 	if len(id) != hashBytes || len(value) < hashBytes {
 		return indexRecord{}, errTruncatedRecord
 	}
-	var numbers [8]uint64
+	var numbers [9]uint64
 	remainder, err := parseNumbers(value[hashBytes:], numbers[:4])
 	path, extension, isExtended := bytes.Cut(remainder, []byte{0})
 	if isExtended {
 		extension, err = parseNumbers(extension, numbers[4:6])
 	}
 	if len(extension) > 0 {
-		_, err = parseNumbers(extension, numbers[6:])
+		extension, err = parseNumbers(extension, numbers[6:8])
 	}
-	return indexRecord{ObjectRecord{
+	if len(extension) > 0 {
+		_, err = parseNumbers(extension, numbers[8:])
+	}
+	record := indexRecord{ObjectRecord: ObjectRecord{
 		Object: content.Object{ID: content.ID(id), SHA256: signing.Hash(value), Size: int64(numbers[0])},
 		Path:   string(path), AddedEpoch: numbers[1], RetiredEpoch: numbers[2], RetiredUnix: int64(numbers[3]),
 		VersionEpoch: numbers[4], PurgedEpoch: numbers[5],
-	}, numbers[6], numbers[7]}, err
+	}, stagedCount: numbers[6], stagedEpoch: numbers[7], stageNumber: numbers[8]}
+	if record.stageNumber != 0 {
+		record.Path, record.pendingPath = "", record.Path
+	}
+	return record, err
 }
 
 // LookupID returns the record by which a holder treats id: live, staged or retired. It reports whether
@@ -133,8 +143,9 @@ func (l *Ledger) LookupHash(hash signing.Hash, isSHA256 bool) (ObjectRecord, boo
 }
 
 func lookupByID(db *database, id content.ID) (record indexRecord, ok bool, err error) {
+	stages := db.stages.Load()
 	ok, err = db.get(makeHashKey(objectPrefix, id), func(value []byte) (err error) {
-		record, err = parseIndexRecord(id[:], value)
+		record, err = stages.parseRecord(id[:], value)
 		return err
 	})
 	return record, ok, err
@@ -199,8 +210,9 @@ func (l *Ledger) lookupRecords(entries []manifest.Entry) (map[content.ID]indexRe
 	for index, entry := range entries {
 		ids[index] = entry.Object.ID
 	}
+	stages := l.database.stages.Load()
 	return records, l.database.getAll(objectPrefix, ids, func(index int, value []byte) (err error) {
-		records[ids[index]], err = parseIndexRecord(ids[index][:], value)
+		records[ids[index]], err = stages.parseRecord(ids[index][:], value)
 		return err
 	})
 }
@@ -222,8 +234,9 @@ func scanObjects(db *database, firstPrefix, lastPrefix uint64, visit func(Object
 	if lastPrefix < math.MaxUint64 {
 		end = binary.BigEndian.AppendUint64([]byte(objectPrefix), lastPrefix+1)
 	}
+	stages := db.stages.Load()
 	return db.scan(start, end, func(key, value []byte) (bool, error) {
-		record, err := parseIndexRecord(key[len(objectPrefix):], value)
+		record, err := stages.parseRecord(key[len(objectPrefix):], value)
 		return err == nil && visit(record.toStored()), err
 	})
 }
@@ -261,7 +274,9 @@ func (l *Ledger) ScanAdded(afterEpoch uint64, isSelected func(content.ID) bool, 
 	}
 	err := state.Tree.ScanChanged("", manifest.Key{}, afterEpoch, addEntry)
 	if err == nil && isRunning {
-		err = scanStagedEntries(state.Table, afterEpoch, addEntry)
+		err = scanStaged(state.Table, afterEpoch, func(staged stagedObject) bool {
+			return addEntry(manifest.Entry{Object: staged.object, AddedEpoch: staged.epoch})
+		})
 	}
 	if err == nil && isRunning {
 		visitEntries()

@@ -19,7 +19,7 @@ const (
 	// checkpointInterval bounds the transfer that a crash wastes. Each checkpoint adds a sorted run for Pebble to merge.
 	checkpointInterval = 2 * time.Minute
 	// batchBytesPerEntry times the size of an incremental update bounds the pages that are written as a batch: 8 MiB by default.
-	batchBytesPerEntry = 32
+	batchBytesPerEntry = 256
 )
 
 // pageSpool stores the fetched pages of one import. It writes a few as a batch. It sorts more on disk and ingests them as finished
@@ -87,7 +87,7 @@ func (s *pageSpool) flushLocked(ctx context.Context, durability *pebble.WriteOpt
 	if len(s.pending) == 0 {
 		return nil
 	}
-	return s.ledger.database.write(durability, func(writes batch) error {
+	return s.ledger.database.writeSized(durability, measureStoredPages(s.pending), func(writes batch) error {
 		hashes := make([]signing.Hash, len(s.pending))
 		for index, page := range s.pending {
 			hashes[index] = page.Hash()
@@ -121,5 +121,5 @@ func (s *pageSpool) ingestSorted(ctx context.Context) error {
 	if err := cmp.Or(err, writer.finishTable(), db.write(pebble.Sync, func(batch) error { return nil })); err != nil {
 		return err
 	}
-	return tables.ingest(ctx, pebble.KeyRange{})
+	return tables.ingest(ctx)
 }

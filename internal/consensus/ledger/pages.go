@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"math"
 	"sync"
 
@@ -22,10 +21,7 @@ type storedPages struct{ database *database }
 
 func (s storedPages) Page(hash signing.Hash) (page *manifest.Page, err error) {
 	found, err := s.database.get(makeHashKey(pagePrefix, hash), func(value []byte) (err error) {
-		page, err = manifest.ParsePage(bytes.Clone(value))
-		if err == nil && page.Hash() != hash {
-			err = fmt.Errorf("the page has hash=%s", page.Hash())
-		}
+		page, err = manifest.ParseStoredPage(bytes.Clone(value), hash)
 		return err
 	})
 	if err != nil {
@@ -37,9 +33,27 @@ func (s storedPages) Page(hash signing.Hash) (page *manifest.Page, err error) {
 	return page, nil
 }
 
+// findPages returns each stored page by the index of its hash, and nil for the others.
+func (s storedPages) findPages(hashes []signing.Hash) ([]*manifest.Page, error) {
+	pages := make([]*manifest.Page, len(hashes))
+	return pages, s.database.getAll(pagePrefix, hashes, func(index int, value []byte) (err error) {
+		pages[index], err = manifest.ParseStoredPage(bytes.Clone(value), hashes[index])
+		return err
+	})
+}
+
+// measureStoredPages returns the bytes that pages take in a batch, at most.
+func measureStoredPages(pages []*manifest.Page) (byteCount int) {
+	for _, page := range pages {
+		byteCount += len(page.Bytes()) + 2*hashBytes + 8 // Its key, and its place in a garbage list.
+	}
+	return byteCount
+}
+
 // pageCache keeps the most recently used pages, up to a number of bytes.
 type pageCache struct {
 	stored storedPages
+	bulk   recentEpochs
 
 	mutex     sync.Mutex
 	recent    *simplelru.LRU[signing.Hash, *manifest.Page]
@@ -62,6 +76,9 @@ func (c *pageCache) Page(hash signing.Hash) (*manifest.Page, error) {
 	if ok {
 		return page, nil
 	}
+	if page := c.bulk.findPage(hash); page != nil {
+		return page, nil
+	}
 	page, err := c.stored.Page(hash)
 	if err == nil {
 		c.add(page)
@@ -69,7 +86,19 @@ func (c *pageCache) Page(hash signing.Hash) (*manifest.Page, error) {
 	return page, err
 }
 
+// readUncached is Page without an effect on the cache.
+func (c *pageCache) readUncached(hash signing.Hash) (*manifest.Page, error) {
+	if page := c.bulk.findPage(hash); page != nil {
+		return page, nil
+	}
+	return c.stored.Page(hash)
+}
+
 func (c *pageCache) add(pages ...*manifest.Page) {
+	if len(pages) >= minRecentPageCount {
+		c.bulk.addPages(pages)
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, page := range pages {
@@ -117,9 +146,17 @@ func (l *Ledger) checkMissingPage(state *State, err error) error {
 	return err
 }
 
+// ReadUncachedPage returns a page of [Ledger.Pages] without evicting those that readers use.
+func (l *Ledger) ReadUncachedPage(hash signing.Hash) (*manifest.Page, error) {
+	return l.pages.readUncached(hash)
+}
+
 // EncodedPage returns a page of [Ledger.Pages] for a peer, which verifies it. It bypasses the page
-// cache, so that serving a whole manifest does not evict the pages that readers use.
+// cache, so that serving a whole manifest does not evict the pages that readers use. The caller must not modify it.
 func (l *Ledger) EncodedPage(hash signing.Hash) (data []byte, err error) {
+	if page := l.pages.bulk.findPage(hash); page != nil {
+		return page.Bytes(), nil
+	}
 	found, err := l.database.get(makeHashKey(pagePrefix, hash), func(value []byte) error { data = bytes.Clone(value); return nil })
 	if !found && err == nil {
 		err = &manifest.MissingPageError{Hash: hash}

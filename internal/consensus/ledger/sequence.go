@@ -37,31 +37,16 @@ func (s *writeSequence) load(db *database) error {
 }
 
 // commit numbers writes and runs apply, which commits them.
-func (s *writeSequence) commit(writes batch, apply func() error) error {
-	return s.advance(func() error {
-		if s.last == 0 {
-			writes.set(makeEpochKey(sequencePrefix, 0), nil)
-		} else {
-			writes.delete(makeEpochKey(sequencePrefix, s.last))
-		}
-		writes.set(makeEpochKey(sequencePrefix, s.last+1), nil)
-		return apply()
-	})
-}
-
-// replace is commit for a write that replaces every key under indexPrefix.
-func (s *writeSequence) replace(writer keyWriter, apply func() error) error {
-	return s.advance(func() error {
-		writer.set(makeEpochKey(sequencePrefix, 0), nil)
-		writer.set(makeEpochKey(sequencePrefix, s.last+1), nil)
-		return apply()
-	})
-}
-
-func (s *writeSequence) advance(write func() error) error {
+func (s *writeSequence) commit(writes keyWriter, apply func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := write()
+	if s.last == 0 {
+		writes.set(makeEpochKey(sequencePrefix, 0), nil)
+	} else {
+		writes.delete(makeEpochKey(sequencePrefix, s.last))
+	}
+	writes.set(makeEpochKey(sequencePrefix, s.last+1), nil)
+	err := apply()
 	if err == nil {
 		s.last++
 	}

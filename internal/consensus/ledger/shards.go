@@ -83,20 +83,22 @@ func (t *shardTable) load(db *database, shardCount int) error {
 func (t *shardTable) store(update *indexUpdate) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if update.isRebuild {
+	if update.dropsSegments {
 		t.segments = segmentCache{}
 	}
 	t.segments.apply(update.segmentChanges, update.shardBits)
 	for shard, summary := range update.shards {
-		t.setSummary(shard, packSummary(summary))
+		t.setSummary(shard, packSummary(*summary))
 	}
 }
 
 // writeShards writes the summaries in key order.
-func writeShards(writer keyWriter, changed map[uint32]ShardSummary) {
+func writeShards(writer keyWriter, changed map[uint32]*ShardSummary) {
+	key, value := []byte(shardPrefix), []byte(nil)
 	for _, shard := range slices.Sorted(maps.Keys(changed)) {
-		packed := packSummary(changed[shard])
-		writer.set(makeShardKey(shard), appendNumbers(nil, packed[:]...))
+		packed := packSummary(*changed[shard])
+		key, value = binary.BigEndian.AppendUint32(key[:len(shardPrefix)], shard), appendNumbers(value[:0], packed[:]...)
+		writer.set(key, value)
 	}
 }
 

@@ -9,6 +9,10 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
+// unstoredBytesPerEntry times the size of an incremental update bounds the new pages that a proposal keeps in
+// memory: 48 MiB by default, which suffices for the commit of about 400,000 files.
+const unstoredBytesPerEntry = 1536
+
 // spillGuard keeps the collector from deleting a page that was stored for an epoch that is not yet certified.
 type spillGuard struct {
 	// mutex is held during a collection and during a spill.
@@ -38,17 +42,4 @@ func (s pageSpill) StorePages(pages []*manifest.Page) error {
 		s.ledger.markGarbage(writes, hashes)
 		return nil
 	})
-}
-
-// layeredPages adds pages that are not yet stored to a source.
-type layeredPages struct {
-	added  manifest.PageSet
-	source manifest.PageSource
-}
-
-func (p layeredPages) Page(hash signing.Hash) (*manifest.Page, error) {
-	if page, ok := p.added[hash]; ok {
-		return page, nil
-	}
-	return p.source.Page(hash)
 }

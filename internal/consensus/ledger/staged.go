@@ -16,7 +16,13 @@ type indexRecord struct {
 	ObjectRecord
 	// stagedEpoch is the last epoch that raised stagedCount, and 0 if that is 0.
 	stagedCount, stagedEpoch uint64
+	// stageNumber and pendingPath are those of the only operation if the record is pending, and otherwise zero. See stageNumbers.
+	stageNumber uint64
+	pendingPath string
 }
+
+// isException reports whether the record needs a key under exceptionPrefix.
+func (r indexRecord) isException() bool { return r.stagedCount > 0 && r.stageNumber == 0 }
 
 func (r indexRecord) isPublished() bool { return r.AddedEpoch != 0 }
 
@@ -35,17 +41,21 @@ func (r indexRecord) toStored() ObjectRecord {
 	return stored
 }
 
-// applyStaged counts the results of newStagedEntry among changed, and returns the other entries. It reorders changed.
-func (r *indexRecord) applyStaged(changed []manifest.Entry) (published []manifest.Entry) {
-	published = changed[:0]
-	for _, entry := range changed {
-		switch {
-		case entry.Path != "":
-			published = append(published, entry)
-		case entry.IsRetired():
+// applyStaged counts the operations among changed, and appends the entries to published.
+func (r *indexRecord) applyStaged(published []manifest.Entry, changed []objectChange) []manifest.Entry {
+	isNew := !r.exists()
+	r.stageNumber, r.pendingPath = 0, ""
+	for index := range changed {
+		switch change := &changed[index]; change.kind {
+		case changedEntry:
+			published = append(published, change.Entry)
+		case unstagedOperation:
 			r.stagedCount--
-		default:
-			r.stagedCount, r.stagedEpoch = r.stagedCount+1, max(r.stagedEpoch, entry.AddedEpoch)
+		case stagedOperation:
+			r.stagedCount, r.stagedEpoch = r.stagedCount+1, max(r.stagedEpoch, change.AddedEpoch)
+			if isNew && len(changed) == 1 && change.stageNumber != 0 {
+				r.stageNumber, r.pendingPath = change.stageNumber, change.Path
+			}
 		}
 	}
 	if r.stagedCount == 0 {
@@ -54,35 +64,51 @@ func (r *indexRecord) applyStaged(changed []manifest.Entry) (published []manifes
 	return published
 }
 
-// newStagedEntry represents a staged operation to the index as an entry without a path. removedEpoch is 0 while it is staged.
-func newStagedEntry(operation changeset.Operation, addedEpoch, removedEpoch uint64) manifest.Entry {
-	return manifest.Entry{Object: operation.Object, AddedEpoch: addedEpoch, RetiredEpoch: removedEpoch}
+// stagedObject is a staged operation with an object.
+type stagedObject struct {
+	// prefix is that of the rows of its stage, and epoch that of its batch.
+	prefix, path string
+	epoch        uint64
+	object       content.Object
 }
 
-// scanStagedEntries calls visit, until it returns false, for each operation with an object that was staged after afterEpoch.
-func scanStagedEntries(table manifest.Table, afterEpoch uint64, visit func(manifest.Entry) bool) error {
+func (s stagedObject) toEntry() manifest.Entry {
+	return manifest.Entry{Path: s.path, Object: s.object, AddedEpoch: s.epoch}
+}
+
+// parseStagedObject reports whether the operation of row has an object.
+func parseStagedObject(row manifest.Row) (stagedObject, bool, error) {
+	operation, err := changeset.ParseStagedOperation(row)
+	if err != nil || !operation.Kind.HasObject() {
+		return stagedObject{}, false, err
+	}
+	return stagedObject{row.Key[:changeset.OperationPrefixBytes], operation.Path, row.Epoch, operation.Object}, true, nil
+}
+
+// scanStaged calls visit, until it returns false, for each operation with an object that was staged after afterEpoch.
+func scanStaged(table manifest.Table, afterEpoch uint64, visit func(stagedObject) bool) error {
 	var parseErr error
 	err := table.ScanChanged(changeset.StagedOperationPrefix, "", afterEpoch, func(row manifest.Row) bool {
-		var operation changeset.Operation
-		operation, parseErr = changeset.ParseStagedOperation(row)
-		return parseErr == nil && (!operation.Kind.HasObject() || visit(newStagedEntry(operation, row.Epoch, 0)))
+		staged, hasObject, err := parseStagedObject(row)
+		parseErr = err
+		return err == nil && (!hasObject || visit(staged))
 	})
 	return cmp.Or(err, parseErr)
 }
 
 // scanUnstaged calls visit for each operation with an object that base has staged and target has not.
-func scanUnstaged(base, target manifest.Table, visit func(operation changeset.Operation, addedEpoch uint64) error) error {
+func scanUnstaged(base, target manifest.Table, visit func(stagedObject) error) error {
 	return base.ScanRemoved(changeset.StagedOperationPrefix, target, func(row manifest.Row) error {
-		operation, err := changeset.ParseStagedOperation(row)
-		if err != nil || !operation.Kind.HasObject() {
+		staged, hasObject, err := parseStagedObject(row)
+		if !hasObject {
 			return err
 		}
-		return visit(operation, row.Epoch)
+		return visit(staged)
 	})
 }
 
 // lookupDiscarded returns a retired record for an object that only discarded operations have named.
-// Holders delete nothing that the ledger does not know, so these records outlast a rebuild of the index.
+// Holders delete nothing that the ledger does not know, so these records are kept.
 func lookupDiscarded(db *database, id content.ID) (record ObjectRecord, ok bool, err error) {
 	ok, err = db.get(makeHashKey(discardedPrefix, id), func(value []byte) error {
 		stored, err := parseIndexRecord(id[:], value)

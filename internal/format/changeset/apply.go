@@ -3,6 +3,7 @@ package changeset
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
@@ -40,8 +41,9 @@ type State struct {
 	Tree      manifest.Tree
 	Table     manifest.Table
 	Objects   ObjectIndex
-	// Pages is needed only if the table has a stage.
-	Pages PageStore
+	// Pages is needed only if the table has a stage. It receives the new pages of a commit each time that they exceed MaxUnstoredBytes.
+	Pages            PageStore
+	MaxUnstoredBytes int
 	// budget is set in the copy that checks a file change.
 	budget *workBudget
 }
@@ -54,11 +56,14 @@ type Result struct {
 	// Entries are the added and changed manifest entries.
 	Entries []manifest.Entry
 	// EndsStage is set if a stage was committed, discarded or expired. Entries then lacks those of
-	// the stage, and NewPages those that State.Pages has received.
+	// the stage, and NewPages any that State.Pages has received.
 	EndsStage bool
-	// NewPages and ObsoletePages are those of [manifest.Delta], for the manifest and the table.
-	NewPages      []*manifest.Page
-	ObsoletePages []signing.Hash
+	// NewPages, ObsoletePages and DeletedPages are those of [manifest.Delta], for the manifest and the table.
+	NewPages                    []*manifest.Page
+	ObsoletePages, DeletedPages []signing.Hash
+	// EncodedSet is the encoding of Set, and ChangeHashes has the hash of each of its changes.
+	EncodedSet   []byte
+	ChangeHashes []signing.Hash
 }
 
 func (s State) nextEpoch() uint64 { return s.Header.Epoch + 1 }
@@ -263,7 +268,7 @@ func (s *selection) add(member candidate) error {
 	if err := member.checkShape(); err != nil {
 		return err
 	}
-	if len(s.accepted) == MaxChangeCount || s.byteCount+member.byteCount > MaxChangeBytes || s.written.stageEnd != nil {
+	if len(s.accepted) == MaxChangeCount || s.byteCount+len(member.encoded) > MaxChangeBytes || s.written.stageEnd != nil {
 		return newRejection(CodeDeferred, "", "the set is full: changeCount=%d length=%d bytes", len(s.accepted), s.byteCount)
 	}
 	if member.Files != nil {
@@ -281,7 +286,7 @@ func (s *selection) add(member candidate) error {
 			return err
 		}
 	}
-	s.accepted, s.byteCount = append(s.accepted, member), s.byteCount+member.byteCount
+	s.accepted, s.byteCount = append(s.accepted, member), s.byteCount+len(member.encoded)
 	return nil
 }
 
@@ -340,10 +345,11 @@ func (s State) computeResult(sorted []candidate, written writeSet, members *memb
 	}
 	result := &Result{
 		Set: make(Set, len(sorted)), Members: members, Entries: written.entries,
-		EndsStage: next.isSpilled, NewPages: next.newPages, ObsoletePages: next.obsoletePages,
+		EndsStage: next.endsStage, NewPages: slices.Collect(maps.Values(next.newPages)), ObsoletePages: next.obsoletePages, DeletedPages: next.deletedPages,
+		EncodedSet: encodeCandidates(sorted), ChangeHashes: make([]signing.Hash, len(sorted)),
 	}
 	for index, member := range sorted {
-		result.Set[index] = member.Change
+		result.Set[index], result.ChangeHashes[index] = member.Change, member.hash
 	}
 	result.Header = certificate.Header{
 		Epoch: s.nextEpoch(), ParentHash: s.Header.Hash(), ManifestRoot: next.tree.Root, MembershipRoot: members.Root(),

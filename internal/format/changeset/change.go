@@ -47,13 +47,13 @@ func (s Set) Hash() signing.Hash { return hashCandidates(newCandidates(s)) }
 // candidate is a change with the values that derive from its encoding.
 type candidate struct {
 	Change
-	hash      signing.Hash
-	byteCount int
+	hash    signing.Hash
+	encoded []byte
 }
 
 func newCandidate(change Change) candidate {
 	encoded := signing.Encode(change)
-	return candidate{change, signing.HashBytes("change/1", encoded), len(encoded)}
+	return candidate{change, signing.HashBytes("change/1", encoded), encoded}
 }
 
 func newCandidates(changes []Change) []candidate {
@@ -74,13 +74,24 @@ func hashCandidates(candidates []candidate) signing.Hash {
 	return signing.HashBytes("change-set/1", hashes)
 }
 
+// encodeCandidates returns the encoding of the [Set] of candidates.
+func encodeCandidates(candidates []candidate) []byte {
+	head := signing.Encode(len(candidates))
+	head[0] |= majorArray << 5
+	parts := [][]byte{head}
+	for _, member := range candidates {
+		parts = append(parts, member.encoded)
+	}
+	return bytes.Join(parts, nil)
+}
+
 func (c candidate) checkShape() error {
 	present := []bool{c.Files != nil, c.Membership != nil, c.Evidence != nil, c.Conflict != nil}
 	if fieldCount := len(slices.DeleteFunc(present, func(isSet bool) bool { return !isSet })); fieldCount != 1 {
 		return newRejection(CodeInvalid, "", "a change has %d of the fields files, membership, evidence and conflict, expected 1", fieldCount)
 	}
-	if c.byteCount > MaxChangeBytes {
-		return newRejection(CodeInvalid, "", "the change's length=%d bytes exceeds the limit of %d", c.byteCount, MaxChangeBytes)
+	if len(c.encoded) > MaxChangeBytes {
+		return newRejection(CodeInvalid, "", "the change's length=%d bytes exceeds the limit of %d", len(c.encoded), MaxChangeBytes)
 	}
 	return nil
 }

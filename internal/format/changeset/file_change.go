@@ -58,7 +58,7 @@ func (c *FileChange) verifySignature(archiveID signing.Hash) error {
 
 // decodePublication returns the publication if every operation is well formed. It checks no signature.
 func (c *FileChange) decodePublication() (Publication, error) {
-	publication, err := c.Publication.DecodeUnverified()
+	publication, err := c.DecodeUnverified()
 	if err != nil {
 		return Publication{}, newRejection(CodeInvalid, "", "%v", err)
 	}

@@ -93,9 +93,9 @@ func (s State) checkOrder(change *FileChange, publication Publication) error {
 // because every operation has already taken effect, the rejection has CodeApplied.
 func (s State) checkPriors(operations []Operation) error {
 	var stale *Rejection
-	appliedCount := 0
+	appliedCount, priors := 0, manifest.NewEntryFinder(s.Tree)
 	for _, operation := range operations {
-		entry, isMatch, err := s.matchPrior(operation)
+		entry, isMatch, err := s.matchPrior(priors, operation)
 		if err != nil {
 			return err
 		}
@@ -120,8 +120,8 @@ func (s State) checkPriors(operations []Operation) error {
 }
 
 // matchPrior returns the entry that operation is judged against, and whether operation can apply to it.
-func (s State) matchPrior(operation Operation) (manifest.Entry, bool, error) {
-	entry, _, err := s.Tree.Lookup(operation.Path, operation.LookupEpoch())
+func (s State) matchPrior(priors *manifest.EntryFinder, operation Operation) (manifest.Entry, bool, error) {
+	entry, _, err := priors.Lookup(operation.Path, operation.LookupEpoch())
 	if err != nil || VersionOf(entry) != operation.Prior {
 		return entry, false, err
 	}
@@ -240,10 +240,10 @@ func describeMismatch(object, known content.Object) string {
 
 // appendEntries appends the manifest entries that operations, which signer has signed, write. It judges nothing.
 func (s State) appendEntries(entries []manifest.Entry, operations []Operation, signer signing.PublicKey) ([]manifest.Entry, error) {
-	publisherNumber := s.getPublisherNumber(signer)
+	publisherNumber, priors := s.getPublisherNumber(signer), manifest.NewEntryFinder(s.Tree)
 	for _, operation := range operations {
 		if operation.Kind != Add {
-			entry, ok, err := s.Tree.Lookup(operation.Path, operation.LookupEpoch())
+			entry, ok, err := priors.Lookup(operation.Path, operation.LookupEpoch())
 			if err != nil {
 				return nil, err
 			}

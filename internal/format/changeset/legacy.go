@@ -62,7 +62,7 @@ func applyCancellation(members *membership.Membership, change Change) *membershi
 	if change.Files == nil || change.Files.BaseEpoch != nil || len(change.Files.Receipts) > 0 {
 		return members
 	}
-	if publication, err := change.Files.Publication.DecodeUnverified(); err == nil && publication.IsCancellation {
+	if publication, err := change.Files.DecodeUnverified(); err == nil && publication.IsCancellation {
 		return members.CancelPublications(publication.LastValidEpoch)
 	}
 	return members

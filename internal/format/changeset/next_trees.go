@@ -2,9 +2,8 @@ package changeset
 
 import (
 	"cmp"
+	"maps"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
@@ -19,12 +18,13 @@ type nextTrees struct {
 	summary     manifest.Summary
 	stagedCount uint64
 
-	epoch         uint64
-	unixMilli     int64
-	newPages      []*manifest.Page
-	obsoletePages []signing.Hash
-	// isSpilled is set if a [PageStore] has received pages, which newPages then lacks.
-	isSpilled bool
+	epoch     uint64
+	unixMilli int64
+	endsStage bool
+	// newPages have newByteCount bytes. They lack those that a [PageStore] has received.
+	newPages                    manifest.PageSet
+	newByteCount                int
+	obsoletePages, deletedPages []signing.Hash
 }
 
 // computeNextTrees applies written, and first the end of a stage if the set or an expiry causes one.
@@ -34,7 +34,8 @@ func computeNextTrees(parent State, written writeSet, unixMilli int64) (*nextTre
 		return nil, err
 	}
 	rows, err := batches.listRows(unixMilli)
-	next := &nextTrees{tree: parent.Tree, table: parent.Table, stagedCount: batches.operationCount, epoch: parent.nextEpoch(), unixMilli: unixMilli}
+	next := &nextTrees{tree: parent.Tree, table: parent.Table, stagedCount: batches.operationCount, epoch: parent.nextEpoch(), unixMilli: unixMilli, newPages: manifest.PageSet{}}
+	next.table.Source = manifest.LayeredPages{Added: next.newPages, Source: parent.Table.Source}
 	end := written.stageEnd
 	if end == nil && err == nil {
 		end, err = findExpiredStage(parent, batches)
@@ -45,7 +46,7 @@ func computeNextTrees(parent State, written writeSet, unixMilli int64) (*nextTre
 	if err != nil {
 		return nil, err
 	}
-	return next, next.update(written.entries, slices.Concat(written.rows, rows))
+	return next, cmp.Or(next.updateTree(written.entries), next.applyTableDelta(next.table.Update(append(rows, written.rows...))))
 }
 
 // editStages applies the batches of written, and its purges.
@@ -67,30 +68,56 @@ func editStages(parent State, written writeSet) (*stageEditor, error) {
 	return editor, editor.removePurged(isPurged)
 }
 
-// update also records the epoch's time in each of entries that a publisher adds from format 4.
-func (n *nextTrees) update(entries []manifest.Entry, rows []manifest.Row) error {
+// updateTree also records the epoch's time in each of entries that a publisher adds from format 4.
+func (n *nextTrees) updateTree(entries []manifest.Entry) error {
 	for index := range entries {
 		entry := &entries[index]
 		if entry.AddedEpoch == n.epoch && entry.AddedBy != 0 {
 			entry.AddedUnix = n.unixMilli / 1000
 		}
 	}
-	var tableUpdate errgroup.Group
-	var tableDelta manifest.Delta
-	tableUpdate.Go(func() (err error) { tableDelta, err = n.table.Update(rows); return err })
 	delta, err := n.tree.Update(entries)
-	err = cmp.Or(tableUpdate.Wait(), err)
-	n.tree.Root, n.table.Root, n.summary = delta.Root, tableDelta.Root, delta.Summary
-	n.newPages = slices.Concat(delta.NewPages, tableDelta.NewPages)
-	n.obsoletePages = append(append(n.obsoletePages, delta.ObsoletePages...), tableDelta.ObsoletePages...)
+	if err == nil {
+		n.tree.Root, n.summary = delta.Root, delta.Summary
+		n.recordPages(delta)
+	}
 	return err
 }
 
-// spillUpdate is an update that another can follow.
-func (n *nextTrees) spillUpdate(store PageStore, entries []manifest.Entry, rows []manifest.Row) error {
-	if err := n.update(entries, rows); err != nil {
-		return err
+// applyTableDelta takes the result of an update of the table.
+func (n *nextTrees) applyTableDelta(delta manifest.Delta, err error) error {
+	if err == nil {
+		n.table.Root = delta.Root
+		n.recordPages(delta)
 	}
-	n.isSpilled = true
-	return store.StorePages(n.newPages)
+	return err
+}
+
+// recordPages drops each page that one update has added and a later one has replaced.
+func (n *nextTrees) recordPages(delta manifest.Delta) {
+	isUnstored := func(hash signing.Hash) bool {
+		page := n.newPages[hash]
+		if page != nil {
+			n.newByteCount -= len(page.Bytes())
+			delete(n.newPages, hash)
+		}
+		return page != nil
+	}
+	n.obsoletePages = append(n.obsoletePages, slices.DeleteFunc(delta.ObsoletePages, isUnstored)...)
+	n.deletedPages = append(n.deletedPages, slices.DeleteFunc(delta.DeletedPages, isUnstored)...)
+	for _, page := range delta.NewPages {
+		n.newPages.Add(page)
+		n.newByteCount += len(page.Bytes())
+	}
+}
+
+// spillPages moves the new pages to store if they exceed maxByteCount.
+func (n *nextTrees) spillPages(store PageStore, maxByteCount int) error {
+	if n.newByteCount <= maxByteCount {
+		return nil
+	}
+	err := store.StorePages(slices.Collect(maps.Values(n.newPages)))
+	clear(n.newPages)
+	n.newByteCount = 0
+	return err
 }

@@ -101,7 +101,7 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation,
 		return nil, err
 	}
 	rule := NewReceiptRule(s.Policy, s.Members)
-	operators := make(map[content.Object][]int, len(operations))
+	tallies := s.newReceiptTallies(operations, known, rule.OperatorCount)
 	var counted []AttachedReceipt
 	for _, receipt := range receipts {
 		serverIndex, ok := s.Members.FindServer(receipt.Server)
@@ -110,21 +110,18 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation,
 		}
 		operatorIndex, isCounted := s.Members.Servers[serverIndex].OperatorIndex, false
 		for _, index := range receipt.OperationIndexes {
-			object := operations[index].Object
-			if receipt.LastValidEpoch < s.findMinReceiptEpoch(known[object]) {
-				continue
-			}
-			if signers := operators[object]; rule.isAdvancedBy(signers, operatorIndex) {
-				operators[object], isCounted = append(slices.Grow(signers, max(0, rule.OperatorCount-len(signers))), operatorIndex), true
+			if tally := tallies[index]; !tally.isMet && receipt.LastValidEpoch >= tally.minEpoch && rule.isAdvancedBy(tally.signers, operatorIndex) {
+				tally.signers, isCounted = append(tally.signers, operatorIndex), true
+				tally.isMet = rule.IsMetBy(tally.signers)
 			}
 		}
 		if isCounted {
 			counted = append(counted, receipt)
 		}
 	}
-	for _, operation := range operations {
-		signers := operators[operation.Object]
-		if operation.Kind == Restore && len(signers) > 0 {
+	for index, operation := range operations {
+		signers := tallies[index].signers
+		if tallies[index].isMet || (operation.Kind == Restore && len(signers) > 0) {
 			continue // No server hands out the retired bytes, so only repair can add copies.
 		}
 		if operation.Kind.HasObject() && !rule.Accepts(signers) {
@@ -133,6 +130,28 @@ func (s State) countReceipts(receipts []AttachedReceipt, operations []Operation,
 		}
 	}
 	return counted, nil
+}
+
+// receiptTally holds the operators whose receipts count for one object.
+type receiptTally struct {
+	signers []int
+	// isMet is [ReceiptRule.IsMetBy] of signers, unless they are none.
+	isMet bool
+	// minEpoch is the result of [State.findMinReceiptEpoch].
+	minEpoch uint64
+}
+
+// newReceiptTallies returns the tally of each of operations, with room for signerCount operators. Those with one object share it.
+func (s State) newReceiptTallies(operations []Operation, known map[content.Object]KnownObject, signerCount int) []*receiptTally {
+	tallies, byObject := make([]*receiptTally, len(operations)), make(map[content.Object]*receiptTally, len(operations))
+	storage, signers := make([]receiptTally, len(operations)), make([]int, signerCount*len(operations))
+	for index, operation := range operations {
+		if tallies[index] = byObject[operation.Object]; tallies[index] == nil {
+			storage[index] = receiptTally{signers: signers[signerCount*index:][:0:signerCount], minEpoch: s.findMinReceiptEpoch(known[operation.Object])}
+			tallies[index], byObject[operation.Object] = &storage[index], &storage[index]
+		}
+	}
+	return tallies
 }
 
 // findMinReceiptEpoch returns the lowest last valid epoch of a receipt that counts for known, or 0 if it is not purged.

@@ -86,10 +86,13 @@ func validateStageChange(publication Publication) error {
 	case change.Action != StageCommit && publication.Precondition != nil:
 		return fmt.Errorf("action=%d has no precondition", change.Action)
 	}
-	isTouched := make(map[manifest.Key]bool, len(publication.Operations))
+	isTouched := map[manifest.Key]bool{}
 	for _, operation := range publication.Operations {
-		if isTouched[operation.PriorKey()] = true; operation.Kind == Restore {
+		if operation.Kind == Restore {
 			return fmt.Errorf("kind=%s cannot be staged", operation.Kind)
+		}
+		if len(change.Removed) > 0 {
+			isTouched[operation.PriorKey()] = true
 		}
 	}
 	for _, key := range change.Removed {
@@ -160,6 +163,9 @@ func listStages(table manifest.Table, prefix string) (stages []Stage, _ error) {
 	})
 	return stages, err
 }
+
+// ListStages returns every stage of table.
+func ListStages(table manifest.Table) ([]Stage, error) { return listStages(table, StagePrefix) }
 
 // MeasureLargestStage returns the highest number of operations that a stage of table has.
 func MeasureLargestStage(table manifest.Table) (operationCount uint64, _ error) {

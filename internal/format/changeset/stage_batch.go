@@ -23,14 +23,20 @@ type stageEditor struct {
 	stages map[StageID]*Stage
 	// hasDirectory is false for a stage that has yet to get its first operation.
 	hasDirectory map[StageID]bool
-	// values is by key, and nil for a row to delete.
+	// rows are the changed operations, in the order of their batches. A nil value deletes one.
+	rows       []manifest.Row
+	parentRows *manifest.RowFinder
+	// values has the other rows by key, and nil for one to delete. removePurged moves rows to it.
 	values map[string][]byte
 	// operationCount is the number of operations in all stages.
 	operationCount uint64
 }
 
 func newStageEditor(parent State) *stageEditor {
-	return &stageEditor{parent: parent, stages: map[StageID]*Stage{}, hasDirectory: map[StageID]bool{}, values: map[string][]byte{}, operationCount: parent.Header.StagedCount}
+	return &stageEditor{
+		parent: parent, stages: map[StageID]*Stage{}, hasDirectory: map[StageID]bool{},
+		parentRows: manifest.NewRowFinder(parent.Table), values: map[string][]byte{}, operationCount: parent.Header.StagedCount,
+	}
 }
 
 func (e *stageEditor) openStage(id StageID) (*Stage, error) {
@@ -52,24 +58,26 @@ func (e *stageEditor) addBatch(id StageID, publication Publication) error {
 	if stage.Owner.precedes(publication.Stage.Owner) {
 		stage.Owner = publication.Stage.Owner
 	}
-	prefix := id.FormatOperationPrefix()
+	prefix, operations := id.FormatOperationPrefix(), publication.Operations
+	e.rows = slices.Grow(e.rows, len(publication.Stage.Removed)+len(operations))
 	for _, key := range publication.Stage.Removed {
-		if err := e.removeOperation(stage, formatOperationKey(prefix, key)); err != nil {
+		if err := e.replaceRow(stage, formatOperationKey(prefix, key), nil); err != nil {
 			return err
 		}
 	}
-	for _, operation := range publication.Operations {
-		key := formatOperationKey(prefix, operation.PriorKey())
-		if err := e.removeOperation(stage, key); err != nil {
+	values := make([]byte, 0, len(operations)*(stagedHeaderBytes+stagedObjectBytes))
+	for _, operation := range operations {
+		start := len(values)
+		values = appendStagedOperation(values, operation)
+		if err := e.replaceRow(stage, formatOperationKey(prefix, operation.PriorKey()), values[start:]); err != nil {
 			return err
 		}
 		if !e.hasDirectory[id] {
 			e.hasDirectory[id], stage.BaseEpoch, stage.Directory = true, e.parent.Header.Epoch, operation.Path
 		}
-		for stage.Directory != "" && !strings.HasPrefix(operation.Path, stage.Directory+"/") {
+		for stage.Directory != "" && !isUnderDirectory(operation.Path, stage.Directory) {
 			stage.Directory = stage.Directory[:max(0, strings.LastIndexByte(stage.Directory, '/'))]
 		}
-		e.values[key] = appendStagedOperation(nil, operation)
 		stage.Contents.AddOperation(operation)
 		stage.ByteCount += uint64(operation.Object.Size)
 		e.operationCount++
@@ -77,21 +85,28 @@ func (e *stageEditor) addBatch(id StageID, publication Publication) error {
 	return nil
 }
 
-// removeOperation deletes the row with key, if it exists by now.
-func (e *stageEditor) removeOperation(stage *Stage, key string) (err error) {
-	row, isEdited := manifest.Row{Key: key}, false
-	if row.Value, isEdited = e.values[key]; !isEdited {
-		row, _, err = e.parent.Table.Get(key)
-	}
-	if err != nil || row.Value == nil {
+func isUnderDirectory(path, directory string) bool {
+	remainder, hasPrefix := strings.CutPrefix(path, directory)
+	return hasPrefix && strings.HasPrefix(remainder, "/")
+}
+
+// replaceRow writes value to key, which the set has not edited yet, and subtracts the operation that the parent epoch has there.
+func (e *stageEditor) replaceRow(stage *Stage, key string, value []byte) error {
+	e.rows = append(e.rows, manifest.Row{Key: key, Epoch: e.parent.nextEpoch(), Value: value})
+	row, exists, err := e.parentRows.Get(key)
+	if !exists {
 		return err
 	}
 	operation, err := ParseStagedOperation(row)
+	e.subtractOperation(stage, operation)
+	return err
+}
+
+func (e *stageEditor) subtractOperation(stage *Stage, operation Operation) {
 	stage.Contents.toggleOperation(operation)
 	stage.Contents.OperationCount--
 	stage.ByteCount -= uint64(operation.Object.Size)
-	e.values[key], e.operationCount = nil, e.operationCount-1
-	return err
+	e.operationCount--
 }
 
 // addJunctions records the paths that the commit must check because of operations.
@@ -112,6 +127,10 @@ func (e *stageEditor) removePurged(isPurged map[content.ID]bool) error {
 			ids = append(ids, stage.ID)
 		}
 	}
+	for _, row := range e.rows {
+		e.values[row.Key] = row.Value
+	}
+	e.rows = nil
 	for index := 0; index < len(ids) && err == nil; index++ {
 		id, prefix := ids[index], ids[index].FormatOperationPrefix()
 		removeIfPurged := func(row manifest.Row) error {
@@ -120,10 +139,11 @@ func (e *stageEditor) removePurged(isPurged map[content.ID]bool) error {
 				return err
 			}
 			stage, err := e.openStage(id)
-			if err != nil {
-				return err
+			if err == nil {
+				e.subtractOperation(stage, operation)
+				e.values[row.Key] = nil
 			}
-			return e.removeOperation(stage, row.Key)
+			return err
 		}
 		for key, value := range e.values {
 			if err == nil && value != nil && strings.HasPrefix(key, prefix) {
@@ -157,7 +177,7 @@ func (e *stageEditor) listRows(unixMilli int64) (rows []manifest.Row, _ error) {
 	for key, value := range e.values {
 		rows = append(rows, manifest.Row{Key: key, Epoch: e.parent.nextEpoch(), Value: value})
 	}
-	return rows, nil
+	return append(rows, e.rows...), nil
 }
 
 // checkStageChange judges the part of publication that concerns its stage. A discard is always valid.
@@ -174,19 +194,23 @@ func checkStageChange(parent State, change *FileChange, publication Publication)
 // checkBatch rejects a batch of an earlier command, or one that raises a total of its publisher above the limit. It judges the
 // batch against the parent epoch alone, so the batches of one set can together exceed it.
 func checkBatch(parent State, id StageID, publication Publication) error {
-	editor, owner := newStageEditor(parent), publication.Stage.Owner
-	switch err := editor.addBatch(id, publication); {
+	own, err := findStage(parent.Table, id)
+	if err != nil {
+		return err
+	}
+	addedCount, err := countAddedRows(parent.Table, id, publication)
+	switch owner := publication.Stage.Owner; {
 	case err != nil:
 		return err
 	case owner.Epoch > parent.Header.Epoch:
 		return newRejection(CodeInvalid, "", "the owner's epoch=%d is after the parent epoch=%d", owner.Epoch, parent.Header.Epoch)
-	case editor.stages[id].Owner != owner:
+	case owner.precedes(own.Owner):
 		return newRejection(CodeStage, "", "a later command with this key has taken over stage %.200q", id.Name)
-	case editor.operationCount <= parent.Header.StagedCount:
+	case addedCount <= 0:
 		return nil
 	}
 	stages, err := listStages(parent.Table, FormatStagePrefix(id.Publisher))
-	stageCount, operationCount, isNew := 1, editor.stages[id].Contents.OperationCount, true
+	stageCount, operationCount, isNew := 1, own.Contents.OperationCount+uint64(addedCount), true
 	for _, stage := range stages {
 		if stage.ID == id {
 			isNew = false
@@ -199,4 +223,22 @@ func checkBatch(parent State, id StageID, publication Publication) error {
 			"discard a stage with `mirrormesh staged discard`, or publish in parts", stageCount, operationCount, MaxStageCount, MaxStagedOperationCount)
 	}
 	return err
+}
+
+// countAddedRows returns the difference that a batch makes to the number of operations of its stage.
+func countAddedRows(table manifest.Table, id StageID, publication Publication) (count int, err error) {
+	rows, prefix := manifest.NewRowFinder(table), id.FormatOperationPrefix()
+	subtractExisting := func(key manifest.Key) {
+		var exists bool
+		if _, exists, err = rows.Get(formatOperationKey(prefix, key)); exists {
+			count--
+		}
+	}
+	for index := 0; index < len(publication.Stage.Removed) && err == nil; index++ {
+		subtractExisting(publication.Stage.Removed[index])
+	}
+	for index := 0; index < len(publication.Operations) && err == nil; index++ {
+		subtractExisting(publication.Operations[index].PriorKey())
+	}
+	return count + len(publication.Operations), err
 }

@@ -68,7 +68,7 @@ func checkCommit(parent State, change *FileChange, commit *StageChange) error {
 		return err
 	}
 	return scanRows(parent.Table, id.formatJunctionPrefix(), "", func(row manifest.Row) error {
-		return view.checkJunction(row.Key[stagedPathOffset:])
+		return view.checkJunction(row.Key[OperationPrefixBytes:])
 	})
 }
 

@@ -15,7 +15,7 @@ const (
 	stageWorkerCount         = 4
 )
 
-// PageStore keeps the pages of an epoch that ends a stage, since they need not fit in memory.
+// PageStore keeps the pages of an epoch that commits a stage, if they do not fit in memory.
 type PageStore interface {
 	// StorePages makes pages readable through the sources of the [State], at least until the next epoch is certified.
 	// Other goroutines read those sources meanwhile.
@@ -31,7 +31,6 @@ type stageEnd struct {
 // stageChunk is what some operations of a stage write.
 type stageChunk struct {
 	entries []manifest.Entry
-	rows    []manifest.Row
 	// pages is a source that has those of the parent's manifest which the entries change.
 	pages manifest.PageSource
 	err   error
@@ -54,7 +53,7 @@ func findExpiredStage(parent State, batches *stageEditor) (*stageEnd, error) {
 
 // scanStage calls visit with the operations of a stage in order, a chunk at a time. visit may keep the chunk.
 func scanStage(table manifest.Table, id StageID, visit func([]Operation) error) error {
-	var chunk []Operation
+	chunk := make([]Operation, 0, stageChunkOperationCount)
 	table.Source = manifest.NewReadAhead(table.Source)
 	err := scanRows(table, id.FormatOperationPrefix(), "", func(row manifest.Row) error {
 		operation, err := ParseStagedOperation(row)
@@ -72,14 +71,8 @@ func scanStage(table manifest.Table, id StageID, visit func([]Operation) error) 
 // deriveChunk is safe for concurrent use.
 func (e *stageEnd) deriveChunk(parent State, operations []Operation) stageChunk {
 	parent.Tree.Source = manifest.NewRecorder(parent.Tree.Source) // It loads each page once.
-	chunk, prefix := stageChunk{rows: make([]manifest.Row, len(operations)), pages: parent.Tree.Source}, e.id.FormatOperationPrefix()
-	for index, operation := range operations {
-		chunk.rows[index].Key = formatOperationKey(prefix, operation.PriorKey())
-	}
-	if e.isCommit {
-		chunk.entries, chunk.err = parent.appendEntries(make([]manifest.Entry, 0, 2*len(operations)), operations, e.id.Publisher)
-	}
-	return chunk
+	entries, err := parent.appendEntries(make([]manifest.Entry, 0, len(operations)), operations, e.id.Publisher)
+	return stageChunk{entries, parent.Tree.Source, err}
 }
 
 // visitChunks calls visit with each chunk of the stage in order, while later ones are read and derived.
@@ -115,17 +108,18 @@ func (e *stageEnd) visitChunks(parent State, visit func(stageChunk) error) error
 
 // apply removes the stage from next, and writes its operations to the manifest if it is committed.
 func (e *stageEnd) apply(parent State, next *nextTrees) error {
-	err := e.visitChunks(parent, func(chunk stageChunk) error {
-		next.stagedCount, next.tree.Source = next.stagedCount-uint64(len(chunk.rows)), chunk.pages
-		return next.spillUpdate(parent.Pages, chunk.entries, chunk.rows)
-	})
-	rows := []manifest.Row{{Key: e.id.formatKey()}}
-	err = cmp.Or(err, scanRows(parent.Table, e.id.formatJunctionPrefix(), "", func(row manifest.Row) error {
-		rows = append(rows, manifest.Row{Key: row.Key})
-		return nil
-	}))
-	if err != nil {
-		return err
+	stage, err := findStage(parent.Table, e.id)
+	if err == nil && e.isCommit {
+		err = e.visitChunks(parent, func(chunk stageChunk) error {
+			next.tree.Source = manifest.LayeredPages{Added: next.newPages, Source: chunk.pages}
+			return cmp.Or(next.updateTree(chunk.entries), next.spillPages(parent.Pages, parent.MaxUnstoredBytes))
+		})
 	}
-	return next.spillUpdate(parent.Pages, nil, rows)
+	next.stagedCount, next.endsStage = next.stagedCount-stage.Contents.OperationCount, true
+	for _, prefix := range []string{e.id.FormatOperationPrefix(), e.id.formatJunctionPrefix(), e.id.formatKey()} {
+		if err == nil {
+			err = next.applyTableDelta(next.table.DeletePrefix(prefix))
+		}
+	}
+	return err
 }

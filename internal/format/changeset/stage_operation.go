@@ -11,7 +11,8 @@ import (
 
 // The row of a staged operation has a fixed layout, since every voter decodes millions while other saves wait.
 const (
-	stagedPathOffset = len(StagedOperationPrefix) + len(signing.Hash{})
+	// OperationPrefixBytes is the length of the result of [StageID.FormatOperationPrefix], after which the path starts.
+	OperationPrefixBytes = len(StagedOperationPrefix) + len(signing.Hash{})
 	// stagedSuffixBytes covers a NUL byte, which keeps the order of paths, and the prior's added epoch.
 	stagedSuffixBytes = 1 + 8
 	// stagedHeaderBytes covers the kind and the prior's ended epoch.
@@ -45,12 +46,12 @@ func appendStagedOperation(buffer []byte, operation Operation) []byte {
 // ParseStagedOperation decodes a row with [StagedOperationPrefix].
 func ParseStagedOperation(row manifest.Row) (Operation, error) {
 	pathEnd, value := len(row.Key)-stagedSuffixBytes, row.Value
-	if pathEnd <= stagedPathOffset || row.Key[pathEnd] != 0 || len(value) < stagedHeaderBytes ||
+	if pathEnd <= OperationPrefixBytes || row.Key[pathEnd] != 0 || len(value) < stagedHeaderBytes ||
 		(Kind(value[0]).HasObject() && len(value) < stagedHeaderBytes+stagedObjectBytes) {
 		return Operation{}, fmt.Errorf("parse staged operation: key=%.200q or its value of length=%d is truncated", row.Key, len(value))
 	}
 	prior := Version{binary.BigEndian.Uint64([]byte(row.Key[pathEnd+1:])), binary.BigEndian.Uint64(value[1:])}
-	operation := Operation{Kind: Kind(value[0]), Path: row.Key[stagedPathOffset:pathEnd], Prior: prior}
+	operation := Operation{Kind: Kind(value[0]), Path: row.Key[OperationPrefixBytes:pathEnd], Prior: prior}
 	if value = value[stagedHeaderBytes:]; operation.Kind.HasObject() {
 		operation.Object.ID, operation.Object.SHA256 = signing.Hash(value), signing.Hash(value[32:])
 		operation.Object.Size, operation.ModifiedUnix = int64(binary.BigEndian.Uint64(value[64:])), int64(binary.BigEndian.Uint64(value[72:]))

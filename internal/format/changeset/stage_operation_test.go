@@ -19,7 +19,7 @@ func FuzzParseStagedOperation(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
 		operation, err := ParseStagedOperation(manifest.Row{Key: key, Value: value})
-		if err == nil && (formatOperationKey(key[:stagedPathOffset], operation.PriorKey()) != key || !bytes.Equal(appendStagedOperation(nil, operation), value)) {
+		if err == nil && (formatOperationKey(key[:OperationPrefixBytes], operation.PriorKey()) != key || !bytes.Equal(appendStagedOperation(nil, operation), value)) {
 			t.Errorf("operation=%+v does not encode to key=%q value=%x", operation, key, value)
 		}
 	})

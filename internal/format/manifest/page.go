@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"strings"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
@@ -52,6 +53,23 @@ func ParsePage(data []byte) (*Page, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidPage, err)
 	}
 	page.hash = signing.HashBytes(pageDomain, data)
+	return page, nil
+}
+
+// ParseStoredPage is [ParsePage] for a copy of a page that has been validated or built before, and had hash then.
+// It validates nothing but that hash. The caller must not take hash from an untrusted source.
+func ParseStoredPage(data []byte, hash signing.Hash) (*Page, error) {
+	if actual := signing.HashBytes(pageDomain, data); actual != hash {
+		return nil, fmt.Errorf("%w: hash=%s, expected %s", ErrInvalidPage, actual, hash)
+	}
+	fields, count := decoder{data: data[3:]}, int(data[2])
+	page := &Page{data: data, hash: hash, kind: pageKind(data[0]), level: int(data[1]), prefix: string(fields.readString()), offsets: make([]uint16, count+1)}
+	for index := range count {
+		page.offsets[index] = uint16(len(data) - len(fields.data))
+		fields.readString()
+		page.summary.merge(page.readSummary(fields.readNumber(), &fields))
+	}
+	page.offsets[count] = uint16(len(data))
 	return page, nil
 }
 
@@ -114,7 +132,7 @@ func validateValue(fields *decoder, kind pageKind, level int, key Key) (Summary,
 func buildPage(kind pageKind, level int, records []record) *Page {
 	first := records[0].key.Path
 	page := &Page{kind: kind, level: level, offsets: make([]uint16, 0, len(records)+1)}
-	page.prefix = first[:measureCommonPrefix(first, records[len(records)-1].key.Path)]
+	page.prefix = strings.Clone(first[:measureCommonPrefix(first, records[len(records)-1].key.Path)])
 	capacity := len(page.prefix) + 5
 	for _, record := range records {
 		capacity += len(record.key.Path) - len(page.prefix) + len(record.value) + 6
@@ -190,8 +208,13 @@ func (p *Page) entry(index int) Entry {
 
 func (p *Page) summarize(index int) Summary {
 	_, addedEpoch, value := p.split(index)
+	return p.readSummary(addedEpoch, &value)
+}
+
+// readSummary consumes the value of a record.
+func (p *Page) readSummary(addedEpoch uint64, value *decoder) Summary {
 	if p.level == 0 && p.kind == tablePage {
-		return summarizeRow(readRowValue(&value, ""))
+		return summarizeRow(readRowValue(value, ""))
 	}
 	if p.level == 0 {
 		return summarizeEntry(value.readEntryValue(Key{AddedEpoch: addedEpoch}))

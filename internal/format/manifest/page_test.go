@@ -9,6 +9,14 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
+func newEntryRecord(entry Entry) record {
+	return record{entry.Key(), appendEntryValue(nil, &entry), summarizeEntry(entry)}
+}
+
+func newRowRecord(row Row) record {
+	return record{makeRowKey(row.Key), appendRowValue(nil, row), summarizeRow(row)}
+}
+
 func buildLeaf(paths ...string) *Page {
 	var records []record
 	for _, path := range paths {

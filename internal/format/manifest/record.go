@@ -63,8 +63,7 @@ const extensionMarker = 1
 // 1 is not a valid superseded epoch.
 var publisherMarker = []byte{extensionMarker, 1}
 
-func newEntryRecord(entry Entry) record {
-	value := make([]byte, 0, 104+len(entry.Reason))
+func appendEntryValue(value []byte, entry *Entry) []byte {
 	value = append(append(value, entry.Object.ID[:]...), entry.Object.SHA256[:]...)
 	value = binary.AppendUvarint(value, uint64(entry.Object.Size))
 	value = binary.AppendUvarint(value, uint64(entry.ModifiedUnix))
@@ -84,7 +83,7 @@ func newEntryRecord(entry Entry) record {
 	if entry.IsRetired() {
 		value = appendString(value, entry.Reason)
 	}
-	return record{entry.Key(), value, summarizeEntry(entry)}
+	return value
 }
 
 func newReferenceRecord(page *Page) record {

@@ -54,6 +54,20 @@ func (s PageSet) Page(hash signing.Hash) (*Page, error) {
 	return nil, &MissingPageError{hash}
 }
 
+// LayeredPages adds pages that are not yet stored to a source.
+type LayeredPages struct {
+	Added  PageSet
+	Source PageSource
+}
+
+// Page implements [PageSource].
+func (p LayeredPages) Page(hash signing.Hash) (*Page, error) {
+	if page, ok := p.Added[hash]; ok {
+		return page, nil
+	}
+	return p.Source.Page(hash)
+}
+
 // Recorder is a [PageSource] that remembers the pages read through it. After some queries, they
 // are the proof of those queries' results. It is not safe for concurrent use.
 type Recorder struct {

@@ -48,9 +48,8 @@ func (r Row) validateValue() error {
 
 func summarizeRow(row Row) Summary { return Summary{1, uint64(len(row.Value)), row.Epoch, row.Epoch} }
 
-func newRowRecord(row Row) record {
-	value := binary.AppendUvarint(make([]byte, 0, 12+len(row.Value)), row.Epoch)
-	return record{makeRowKey(row.Key), append(binary.AppendUvarint(value, uint64(len(row.Value))), row.Value...), summarizeRow(row)}
+func appendRowValue(buffer []byte, row Row) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(buffer, row.Epoch), uint64(len(row.Value))), row.Value...)
 }
 
 func readRowValue(fields *decoder, key string) Row {
@@ -65,10 +64,17 @@ func readRow(leaf *Page, index int) Row {
 // Get returns the row with key, and whether there is one. It reads one page of each level.
 func (t Table) Get(key string) (Row, bool, error) {
 	leaf, index, err := Tree(t).findRecord(tablePage, makeRowKey(key))
+	row, ok := matchRow(leaf, index, key)
+	return row, ok, err
+}
+
+// matchRow is [matchEntry] for a table.
+func matchRow(leaf *Page, index int, key string) (Row, bool) {
 	if index < 0 || leaf.compare(index, makeRowKey(key)) != 0 {
-		return Row{}, false, err
+		return Row{}, false
 	}
-	return readRow(leaf, index), true, nil
+	_, _, value := leaf.split(index)
+	return readRowValue(&value, key), true
 }
 
 // Scan calls visit, in key order and until it returns false, for each row whose key starts with prefix and is above after.
@@ -86,13 +92,14 @@ func (t Table) ScanChanged(prefix, after string, afterEpoch uint64, visit func(R
 // ScanRemoved calls visit, in key order, for each row with prefix that later, a table of a later
 // epoch, has deleted or written again. It reads only the leaves that differ.
 func (t Table) ScanRemoved(prefix string, later Table, visit func(Row) error) error {
+	laterRows := NewRowFinder(later)
 	return Tree(t).visitLeavesNotIn(Tree(later), func(leaf *Page) error {
 		for index := range leaf.count() {
 			row := readRow(leaf, index)
 			if !strings.HasPrefix(row.Key, prefix) {
 				continue
 			}
-			current, _, err := later.Get(row.Key)
+			current, _, err := laterRows.Get(row.Key)
 			if err == nil && current.Epoch != row.Epoch {
 				err = visit(row)
 			}
@@ -106,16 +113,21 @@ func (t Table) ScanRemoved(prefix string, later Table, visit func(Row) error) er
 
 // Update is [Tree.Update] for rows, which have distinct keys. Deleting an absent row has no effect.
 func (t Table) Update(rows []Row) (Delta, error) {
-	edits := make([]record, len(rows))
+	edits := make([]edit, len(rows))
 	for index, row := range rows {
-		edits[index].key = makeRowKey(row.Key)
+		edits[index] = edit{makeRowKey(row.Key), index}
 		err := validateRowKey(edits[index].key)
 		if err == nil && row.Value != nil {
-			edits[index], err = newRowRecord(row), row.validateValue()
+			err = row.validateValue()
 		}
 		if err != nil {
 			return Delta{}, fmt.Errorf("update table: key=%.80q: %w", row.Key, err)
 		}
 	}
-	return Tree(t).applyEdits(tablePage, edits)
+	return Tree(t).applyEdits(tablePage, edits, func(buffer []byte, index int) ([]byte, Summary) {
+		if rows[index].Value == nil {
+			return buffer, Summary{}
+		}
+		return appendRowValue(buffer, rows[index]), summarizeRow(rows[index])
+	})
 }

@@ -100,15 +100,21 @@ func (t Tree) Latest(path string) (Entry, bool, error) { return t.Lookup(path, N
 // is one. It may have ended by then: see [Entry.IsLiveAt]. It reads one page of each level.
 func (t Tree) Lookup(path string, epoch uint64) (Entry, bool, error) {
 	leaf, index, err := t.findRecord(manifestPage, Key{path, epoch})
+	entry, ok := matchEntry(leaf, index, path)
+	return entry, ok, err
+}
+
+// matchEntry returns record index of leaf, a result of [Tree.findRecord], if it has path.
+func matchEntry(leaf *Page, index int, path string) (Entry, bool) {
 	if index < 0 {
-		return Entry{}, false, err
+		return Entry{}, false
 	}
 	_, addedEpoch, value := leaf.split(index)
 	key := Key{path, addedEpoch}
 	if leaf.compare(index, key) != 0 {
-		return Entry{}, false, nil
+		return Entry{}, false
 	}
-	return value.readEntryValue(key), true, nil
+	return value.readEntryValue(key), true
 }
 
 // IsRestorable is [Entry.IsRestorable] for an entry of t.

@@ -45,34 +45,50 @@ type Delta struct {
 	NewPages []*Page
 	// ObsoletePages are the pages that only the original tree has.
 	ObsoletePages []signing.Hash
+	// DeletedPages are further such pages, all of whose rows were deleted. No table of a later epoch can
+	// have one, since a row records the epoch that wrote it.
+	DeletedPages []signing.Hash
 }
+
+// edit is one key of an update, and the index of its entry or row.
+type edit struct {
+	key   Key
+	index int
+}
+
+// valueEncoder appends the value of the edit with index. It appends nothing if that edit deletes its key.
+type valueEncoder func(buffer []byte, index int) ([]byte, Summary)
 
 // Update inserts entries, overwriting those with equal keys, and leaves t and its source unchanged.
 // entries are in any order and have distinct keys. It reads and rewrites only the pages around them.
 func (t Tree) Update(entries []Entry) (Delta, error) {
-	edits := make([]record, len(entries))
+	edits := make([]edit, len(entries))
 	for index, entry := range entries {
 		if err := entry.Validate(); err != nil {
 			return Delta{}, fmt.Errorf("update manifest: entry %d: %w", index, err)
 		}
-		edits[index] = newEntryRecord(entry)
+		edits[index] = edit{entry.Key(), index}
 	}
-	return t.applyEdits(manifestPage, edits)
+	return t.applyEdits(manifestPage, edits, func(buffer []byte, index int) ([]byte, Summary) {
+		return appendEntryValue(buffer, &entries[index]), summarizeEntry(entries[index])
+	})
 }
 
-// applyEdits sorts edits and applies them. An edit without a value deletes its key.
-func (t Tree) applyEdits(kind pageKind, edits []record) (Delta, error) {
+// applyEdits sorts edits and applies them.
+func (t Tree) applyEdits(kind pageKind, edits []edit, encodeValue valueEncoder) (Delta, error) {
 	if len(edits) == 0 {
 		summary, err := t.Summary()
 		return Delta{Root: t.Root, Summary: summary}, err
 	}
-	slices.SortFunc(edits, func(left, right record) int { return left.key.Compare(right.key) })
+	// This sort merges the ascending runs of publications in almost linear time.
+	slices.SortStableFunc(edits, func(left, right edit) int { return left.key.Compare(right.key) })
 	for index := 1; index < len(edits); index++ {
 		if key := edits[index].key; key == edits[index-1].key {
 			return Delta{}, fmt.Errorf("update tree: path=%.200q addedEpoch=%d occurs twice", key.Path, key.AddedEpoch)
 		}
 	}
-	builder := &treeBuilder{tree: t, kind: kind, obsolete: map[signing.Hash]bool{}}
+	builder := newTreeBuilder(t, kind)
+	builder.encodeValue = encodeValue
 	if t.isEmpty() {
 		builder.pushAll(edits)
 		return builder.finish()
@@ -94,6 +110,13 @@ type treeBuilder struct {
 	open     [MaxLevel + 2]openPage
 	newPages []*Page
 	obsolete map[signing.Hash]bool
+	// values holds the results of encodeValue for the open leaf.
+	encodeValue valueEncoder
+	values      []byte
+}
+
+func newTreeBuilder(tree Tree, kind pageKind) *treeBuilder {
+	return &treeBuilder{tree: tree, kind: kind, obsolete: map[signing.Hash]bool{}}
 }
 
 type openPage struct {
@@ -102,7 +125,7 @@ type openPage struct {
 }
 
 // rewritePage pushes the contents of current, merged with edits, which all belong in its key range.
-func (b *treeBuilder) rewritePage(current node, edits []record) error {
+func (b *treeBuilder) rewritePage(current node, edits []edit) error {
 	b.obsolete[current.hash] = true
 	if current.level == 0 {
 		b.mergeLeaf(current.Page, edits)
@@ -130,10 +153,10 @@ func (b *treeBuilder) rewritePage(current node, edits []record) error {
 	return nil
 }
 
-func (b *treeBuilder) mergeLeaf(leaf *Page, edits []record) {
+func (b *treeBuilder) mergeLeaf(leaf *Page, edits []edit) {
 	for index := range leaf.count() {
 		existing := leaf.record(index)
-		position, isOverwritten := slices.BinarySearchFunc(edits, existing.key, func(edit record, key Key) int { return edit.key.Compare(key) })
+		position, isOverwritten := slices.BinarySearchFunc(edits, existing.key, func(next edit, key Key) int { return next.key.Compare(key) })
 		b.pushAll(edits[:position])
 		edits = edits[position:]
 		if !isOverwritten {
@@ -147,10 +170,15 @@ func hasRecords(pages []openPage) bool {
 	return slices.ContainsFunc(pages, func(page openPage) bool { return len(page.records) > 0 })
 }
 
-func (b *treeBuilder) pushAll(leafRecords []record) {
-	for _, next := range leafRecords {
-		if next.value != nil {
-			b.push(0, next)
+func (b *treeBuilder) pushAll(edits []edit) {
+	for _, next := range edits {
+		if len(b.open[0].records) == 0 {
+			b.values = b.values[:0]
+		}
+		start := len(b.values)
+		values, summary := b.encodeValue(b.values, next.index)
+		if b.values = values; len(values) > start {
+			b.push(0, record{next.key, values[start:], summary})
 		}
 	}
 }

@@ -3,6 +3,7 @@ package signing
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"sync"
 
 	"lukechampine.com/blake3"
 
@@ -12,8 +13,31 @@ import (
 // HashBytes returns BLAKE3("mirrormesh/" || domain || 0x00 || data).
 // domain names the format and its version, such as "header/1".
 func HashBytes(domain string, data []byte) Hash {
-	return blake3.Sum256(append(appendDomain(make([]byte, 0, len(data)+len(domain)+16), domain), data...))
+	state := hashStates.Get().(*hashState)
+	defer hashStates.Put(state)
+	state.buffer = appendDomain(state.buffer[:0], domain)
+	if len(data) <= maxBufferedHashBytes {
+		state.buffer = append(state.buffer, data...)
+		return blake3.Sum256(state.buffer)
+	}
+	state.hasher.Reset()
+	_, _ = state.hasher.Write(state.buffer)                // A hasher returns no error.
+	for ; len(data) > 0; data = data[len(state.buffer):] { // The copy keeps data from escaping to the heap.
+		state.buffer = append(state.buffer[:0], data[:min(len(data), maxBufferedHashBytes)]...)
+		_, _ = state.hasher.Write(state.buffer)
+	}
+	return Hash(state.hasher.Sum(state.buffer[:0]))
 }
+
+const maxBufferedHashBytes = 32 << 10
+
+// hashState lets [HashBytes] allocate nothing.
+type hashState struct {
+	hasher *blake3.Hasher
+	buffer []byte
+}
+
+var hashStates = sync.Pool{New: func() any { return &hashState{hasher: blake3.New(len(Hash{}), nil)} }}
 
 // HashValue returns [HashBytes] of the canonical encoding of value.
 func HashValue(domain string, value any) Hash { return HashBytes(domain, Encode(value)) }

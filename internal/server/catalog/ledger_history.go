@@ -17,11 +17,7 @@ type UncachedPages struct{ Ledger *ledger.Ledger }
 
 // Page implements manifest.PageSource.
 func (p UncachedPages) Page(hash signing.Hash) (*manifest.Page, error) {
-	data, err := p.Ledger.EncodedPage(hash)
-	if err != nil {
-		return nil, err
-	}
-	return manifest.ParsePage(data)
+	return p.Ledger.ReadUncachedPage(hash)
 }
 
 // LedgerHistory is the lookup.History of a server.
