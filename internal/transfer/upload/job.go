@@ -32,7 +32,7 @@ var errStarved = errors.New("the other holders did not pass the upload on")
 // getPollSlots bounds the connections that wait for a job.
 var getPollSlots = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(descriptors.GetBudget().UploadCount)) })
 
-// pushPhase is a period in which the publisher sends bytes of a batch. No job can be judged or needed before it ends.
+// pushPhase is a period in which the publisher sends relayed items of a batch. No job can be judged or needed before it ends.
 type pushPhase struct {
 	startTime time.Time
 	// done is closed once the other fields are set.

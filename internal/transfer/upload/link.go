@@ -17,6 +17,9 @@ const (
 	minWindowBytes = 1 << 20
 	ratePeriod     = 4 * time.Second
 	sampleInterval = 250 * time.Millisecond
+	// A request that its holder has read waits only for that holder's disk, and its charge is divided by readChargeDivisor. So
+	// the window shrinks only once such waits near failureTimeout, and not at ratePeriod. See journal/slow-holders-among-many.md.
+	readChargeDivisor = 4
 	// socketBufferBytes of a request's written bytes may not have left the machine on a slow link.
 	socketBufferBytes = 256 << 10
 	// The link is congested while the bytes of ratePeriod are below congestionFactor times the charges.
@@ -163,6 +166,9 @@ func (l *Link) MeasureIdleTime(progressTime time.Time) time.Duration {
 func (f *Flow) recordProgress(byteCount int64) {
 	l, now := f.link, time.Now()
 	f.chargeBytes, f.activityTime, l.activityTime = min(f.size, maxChargeBytes), now, now
+	if f.readBytes >= f.size {
+		f.chargeBytes /= readChargeDivisor
+	}
 	if len(l.samples) == 0 || now.Sub(l.samples[len(l.samples)-1].startTime) > sampleInterval {
 		l.samples = append(l.samples, rateSample{startTime: now})
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	// pollInterval is the time without a write after which a holder is asked how much it has read.
 	pollInterval = time.Second
-	// Other holders depend on a transfer of a relayed batch, so it is stalled after unresponsiveTimeout without progress or an answer.
+	// Other holders depend on a transfer with a relayed item, so it is stalled after unresponsiveTimeout without progress or an answer.
 	unresponsiveTimeout = 2500 * time.Millisecond
 )
 
@@ -40,7 +40,7 @@ func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, re
 			progressTime, progressByteCount = time.Now(), byteCount
 		}
 		idleTime, silentTime := t.batch.Link.MeasureIdleTime(progressTime), t.batch.Link.MeasureIdleTime(getLatest(progressTime, *cmp.Or(t.aliveTime.Load(), &startTime)))
-		if t.batch.isRelayed && t.batch.FetchProgress != nil && silentTime > unresponsiveTimeout && !t.isSilent.Swap(true) {
+		if t.hasRelayedItem && t.batch.FetchProgress != nil && silentTime > unresponsiveTimeout && !t.isSilent.Swap(true) {
 			t.batch.Link.loads.recordOutcome(t.mirror.ID, true)
 			reportStall()
 		}
@@ -59,7 +59,7 @@ func (t *transfer) watchProgress(ctx context.Context, diskTime time.Duration, re
 // progress. Socket buffers and proxies take megabytes at once. It cancels the request to a slow feeder.
 func (t *transfer) pollHolder(ctx context.Context, flow *Flow, id string, cancel context.CancelCauseFunc) {
 	isFeederSlow := t.newFeederCheck(flow)
-	for readBytes := int64(0); readBytes < flow.size || t.batch.isRelayed; {
+	for readBytes := int64(0); readBytes < flow.size || t.hasRelayedItem; {
 		sentByteCount := t.sentByteCount.Load()
 		if wakeup.Sleep(ctx, pollInterval) != nil {
 			return

@@ -28,7 +28,9 @@ func (c *collector) recordReceipt(next event) {
 	clear(c.starvationCounts) // There is a new source.
 	c.Link.loads.recordOutcome(t.mirror.ID, false)
 	if t.sources == nil {
-		c.pushedBytes += t.sentByteCount.Load()
+		if t.hasRelayedItem {
+			c.pushedBytes += t.sentByteCount.Load()
+		}
 		c.pace.recordReceipt(t.sentByteCount.Load(), next.duration)
 	} else {
 		c.pace.recordJob(next.duration)

@@ -66,6 +66,10 @@ func (b Batch) computeMinRelayedSize() int64 {
 	return 0
 }
 
+func (c *collector) isItemRelayed(index uint32) bool {
+	return c.isRelayed && c.Items[index].Object.Size >= c.minRelayedSize
+}
+
 // router decides from where each holder receives an item. It has one round of an [assignment].
 type router struct {
 	*collector
@@ -154,7 +158,7 @@ func (r *router) listServers(index int, isSelected func(*transfer) bool) (server
 // routeItem adds an item to a transfer to each of holders. In a relayed batch the publisher sends it to one
 // server at a time, its feeder: while no holder has it, or to a holder that has twice failed to fetch it.
 func (r *router) routeItem(index int, holders []placement.ServerIndex) {
-	if !r.isRelayed || r.Items[index].Object.Size < r.minRelayedSize {
+	if !r.isItemRelayed(uint32(index)) {
 		for _, server := range holders {
 			r.addItem(r.pushes, server, index)
 		}
@@ -253,9 +257,17 @@ func (r *router) addItem(transfers map[placement.ServerIndex]*transfer, server p
 	return transfers[server]
 }
 
-// startTransfers starts the pushes first, since the others wait for them.
+// startTransfers starts the pushes to feeders first, since the jobs wait for them.
 func (r *router) startTransfers(ctx context.Context, isRetry bool) {
-	for _, whole := range slices.Concat(stripePushes(r), slices.Collect(maps.Values(r.relays)), slices.Collect(maps.Values(r.spareRelays))) {
+	var feederPushes, otherPushes []*transfer
+	for _, push := range stripePushes(r) {
+		if slices.ContainsFunc(push.itemIndexes, r.isItemRelayed) {
+			feederPushes = append(feederPushes, push)
+		} else {
+			otherPushes = append(otherPushes, push)
+		}
+	}
+	for _, whole := range slices.Concat(feederPushes, slices.Collect(maps.Values(r.relays)), slices.Collect(maps.Values(r.spareRelays)), otherPushes) {
 		for start := 0; start < len(whole.itemIndexes); start += protocol.MaxUploadObjects {
 			end := min(start+protocol.MaxUploadObjects, len(whole.itemIndexes))
 			t := &transfer{batch: r.collector, server: whole.server, mirror: whole.mirror, itemIndexes: whole.itemIndexes[start:end], isRetry: isRetry}

@@ -57,6 +57,8 @@ type transfer struct {
 	itemIndexes []uint32
 	// sources is that field of the offer. A transfer without any is a push: the publisher sends the bytes.
 	sources [][]uint32
+	// hasRelayedItem is set for a job, and for a push from which jobs may fetch.
+	hasRelayedItem bool
 	// predictedDuration is that of the round trips of every hop, and of all the holder's transfers on its link, if that is certified.
 	predictedDuration time.Duration
 	// renewalEpoch, if not 0, is the last valid epoch of a new receipt for items that the holder has signed for.
@@ -211,7 +213,7 @@ func (t *transfer) post(ctx context.Context, header protocol.UploadHeader) (resu
 	defer poller.Wait()
 	requestContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if t.batch.FetchProgress != nil && (size > progressQuantum || t.batch.isRelayed) {
+	if t.batch.FetchProgress != nil && (size > progressQuantum || t.hasRelayedItem) {
 		poller.Go(func() { t.pollHolder(requestContext, flow, id, cancel) })
 	}
 	if result, err = t.sendRequest(requestContext, header, flow, id); err != nil && errors.Is(context.Cause(requestContext), errSlowFeeder) {

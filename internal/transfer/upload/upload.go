@@ -138,7 +138,7 @@ type collector struct {
 	// starved holds the transfers that have ended with errStarved since the last assignment.
 	starved          []*transfer
 	starvationCounts map[placement.ServerIndex]int
-	// pushCount counts the progressing transfers without sources, and pushedBytes the bytes of the ended ones.
+	// pushCount counts the progressing pushes with a relayed item, and pushedBytes the bytes of the ended ones.
 	pushCount   int
 	pushedBytes int64
 	pushPhase   atomic.Pointer[pushPhase]
@@ -288,10 +288,11 @@ func (c *collector) startTransfer(ctx context.Context, t *transfer) {
 	for _, index := range t.itemIndexes {
 		c.states[index].transfers = append(c.states[index].transfers, t)
 	}
-	if t.sources == nil {
-		c.pushCount++
-	} else {
+	t.hasRelayedItem = slices.ContainsFunc(t.itemIndexes, c.isItemRelayed)
+	if t.sources != nil {
 		c.pace.addJob()
+	} else if t.hasRelayedItem {
+		c.pushCount++
 	}
 	c.updatePushPhase()
 	byteCount := t.measureItems()
@@ -333,7 +334,7 @@ func (c *collector) record(next event) {
 	defer c.updatePushPhase()
 	if !t.isStalled {
 		c.progressingCount--
-		if t.sources == nil {
+		if t.sources == nil && t.hasRelayedItem {
 			c.pushCount--
 		}
 		if isInterruption(next.err) {
