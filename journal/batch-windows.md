@@ -24,3 +24,10 @@ The goal of 10 s is far off, and the bottleneck is now the certificates.
 - The commit and its acknowledgements took 2 to 3.5 s.
 - The wait for freshness was 0 in 7 of these 9 runs, and 3.8 to 4.0 s in the others. I did not find whose reads were the demand.
 - The 2,900 mixed files are two batches, so no window limits them.
+
+## Four uploads, however fast they end
+
+The window of uploads also grew with each batch that left it. On 600 servers, eight publishers then uploaded 13,000 files a second while the voters certified 3,700.
+The holders refused 172 pushes that had waited 10 s for one of their 32 slots, and fetched those copies later by routine repair, in 3,303 shards.
+The window of uploads is now fixed at 4, so eight publishers have at most 32 pushes at one server. Only that of submissions grows.
+In [virtual time](slow-holders-among-many.md), four batches carry 1,000 files a second when each sync takes 2 s. A publisher of that load needs 290.

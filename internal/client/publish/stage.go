@@ -150,7 +150,10 @@ func certifyOperations(ctx context.Context, p *Publisher, stageName string, owne
 		}
 	}
 	err := runBatches(ctx, p.Timeout/4, func(ctx context.Context, window *batchWindow) error {
-		return startBatches(ctx, window, missing, measure, func(batch []changeset.Operation, _ submissionGate) error {
+		return startBatches(ctx, window, missing, measure, func(batch []changeset.Operation, gate submissionGate) error {
+			if err := gate(ctx); err != nil {
+				return err
+			}
 			_, err := certifyStageChange(ctx, p, changeset.Publication{Operations: batch, Stage: stage.newBatchChange()}, 0, nil)
 			return err
 		})

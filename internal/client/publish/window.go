@@ -25,7 +25,8 @@ const (
 	// maxChangeOperationBytes leaves room in a change set for the most receipts.
 	maxChangeOperationBytes = 3 << 20
 
-	// minBatchWindow is the number of batches that may always upload at once, and of those that may be submitted.
+	// minBatchWindow is the number of batches that upload at once, and of those that may always be submitted.
+	// More uploads would only queue at the holders, which refuse them after a timeout. See journal/batch-windows.md.
 	minBatchWindow = 4
 	// maxBatchWindow fills more than two change sets: one being certified, and the next.
 	maxBatchWindow = 16
@@ -96,7 +97,7 @@ func splitBatches[T any](items []T, limits batchLimits, measure func(T) (int, in
 }
 
 // adaptiveSemaphore admits minBatchWindow batches, plus one for each release in the last period. So a fast
-// step gets full epochs or links, and a slow one adds at most period to a batch's time. It is safe for concurrent use.
+// mesh gets full epochs, and a slow one adds at most period to a batch's time. It is safe for concurrent use.
 type adaptiveSemaphore struct {
 	period time.Duration
 	// releases has the release times that acquireSlot has not seen.
@@ -138,8 +139,9 @@ func (s *adaptiveSemaphore) releaseSlot() { s.releases <- time.Now() }
 // batchWindow runs up to maxBatchWindow batches. Each holds a slot of uploads, and then one of submissions.
 // So no upload waits for an earlier certificate, unless the batches that have their receipts fill both.
 type batchWindow struct {
-	group                *errgroup.Group
-	uploads, submissions *adaptiveSemaphore
+	group       *errgroup.Group
+	uploads     *semaphore.Weighted
+	submissions *adaptiveSemaphore
 }
 
 // submissionGate waits until its batch may submit a change. Later calls return at once.
@@ -150,31 +152,34 @@ func runBatches(ctx context.Context, period time.Duration, produce func(context.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxBatchWindow + 1)
 	group.Go(func() error {
-		return produce(ctx, &batchWindow{group: group, uploads: newAdaptiveSemaphore(period), submissions: newAdaptiveSemaphore(period)})
+		return produce(ctx, &batchWindow{group: group, uploads: semaphore.NewWeighted(minBatchWindow), submissions: newAdaptiveSemaphore(period)})
 	})
 	return group.Wait()
 }
 
 // startBatch waits for room in the window, and starts save. ctx is that of produce.
 func (w *batchWindow) startBatch(ctx context.Context, save func(submissionGate) error) error {
-	if err := w.uploads.acquireSlot(ctx); err != nil {
-		return err
+	if w.uploads.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
 	}
 	w.group.Go(func() error {
-		held := w.uploads
+		isSubmitting := false
 		err := save(func(ctx context.Context) error {
-			if held == w.submissions {
+			if isSubmitting {
 				return nil
 			}
 			err := w.submissions.acquireSlot(ctx)
-			if err == nil {
-				held = w.submissions
-				w.uploads.releaseSlot()
+			if isSubmitting = err == nil; isSubmitting {
+				w.uploads.Release(1)
 			}
 			return err
 		})
-		if err == nil { // A failure starts no further batch.
-			held.releaseSlot()
+		switch {
+		case err != nil: // A failure starts no further batch.
+		case isSubmitting:
+			w.submissions.releaseSlot()
+		default:
+			w.uploads.Release(1)
 		}
 		return err
 	})

@@ -72,7 +72,7 @@ func TestUploadsDoNotWaitForEarlierCertificates(t *testing.T) {
 		}
 		checkCounts(minBatchWindow, 0)
 		time.Sleep(time.Hour)
-		checkCounts(3*minBatchWindow, minBatchWindow) // Each release admits two uploads.
+		checkCounts(2*minBatchWindow, minBatchWindow)
 		close(certified)
 		if err := <-result; err != nil {
 			t.Error(err)
@@ -80,29 +80,30 @@ func TestUploadsDoNotWaitForEarlierCertificates(t *testing.T) {
 	})
 }
 
-func TestBatchWindowBoundsTheRunningBatches(t *testing.T) {
-	for uploadTime, expected := range map[time.Duration]int{time.Millisecond: maxBatchWindow, time.Hour: minBatchWindow + 2} {
+func TestBatchWindowBoundsTheUploadsAndTheRunningBatches(t *testing.T) {
+	for uploadTime, expected := range map[time.Duration]int{time.Millisecond: maxBatchWindow, time.Hour: minBatchWindow + 1} {
 		synctest.Test(t, func(t *testing.T) {
 			var mutex sync.Mutex
-			runningCount, peakCount := 0, 0
-			addRunning := func(delta int) {
+			runningCount, uploadCount, peakCount, peakUploadCount := 0, 0, 0, 0
+			addCounts := func(runningDelta, uploadDelta int) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				runningCount += delta
-				peakCount = max(peakCount, runningCount)
+				runningCount, uploadCount = runningCount+runningDelta, uploadCount+uploadDelta
+				peakCount, peakUploadCount = max(peakCount, runningCount), max(peakUploadCount, uploadCount)
 			}
 			uplink := make(chan struct{}, 1)
 			err := runCountedBatches(t.Context(), 60, 10*time.Second, func(ctx context.Context, _ int, gate submissionGate) error {
-				addRunning(1)
-				defer addRunning(-1)
+				addCounts(1, 1)
+				defer addCounts(-1, 0)
 				uplink <- struct{}{}
 				time.Sleep(uploadTime)
 				<-uplink
+				addCounts(0, -1)
 				defer time.Sleep(time.Second)
 				return gate(ctx)
 			})
-			if err != nil || peakCount != expected {
-				t.Errorf("uploadTime=%v: err=%v peakCount=%d, expected nil and %d", uploadTime, err, peakCount, expected)
+			if err != nil || peakCount != expected || peakUploadCount != minBatchWindow {
+				t.Errorf("uploadTime=%v: err=%v peakCount=%d peakUploadCount=%d, expected nil, %d and %d", uploadTime, err, peakCount, peakUploadCount, expected, minBatchWindow)
 			}
 		})
 	}
