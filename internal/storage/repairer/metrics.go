@@ -24,8 +24,13 @@ func newMetrics(registerer prometheus.Registerer, service *Service) *metrics {
 	describeCounter := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: "mirrormesh_repair_" + name, Help: help}
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "mirrormesh_files_at_risk", Help: "Files with no more audited holders than the repair threshold."},
-		func() float64 { return float64(service.Status().AtRiskFileCount) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "mirrormesh_files_at_risk", Help: "Files with no more audited holders than the repair threshold; 0 while this server waits for verdicts after its start."},
+		func() float64 {
+			if report := service.Status(); !report.IsStarting {
+				return float64(report.AtRiskFileCount)
+			}
+			return 0
+		})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "mirrormesh_repair_queued_shards", Help: "Shards that this server has yet to complete."},
 		func() float64 { return float64(service.queue.countTasks()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "mirrormesh_repair_oldest_seconds", Help: "Age of the oldest shard that this server has yet to complete."},
