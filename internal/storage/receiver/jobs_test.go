@@ -1,10 +1,14 @@
 package receiver
 
 import (
+	"bytes"
+	"log/slog"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
@@ -46,5 +50,13 @@ func TestOnlyAPollOfAKnownJobIsAdmitted(t *testing.T) {
 		if isAdmitted != expected || (err == nil) != expected {
 			t.Errorf("id=%q has isAdmitted=%t, %v; expected %t", id, isAdmitted, err, expected)
 		}
+	}
+}
+
+func TestRefusalOfABusyServerIsPublicAndNoWarning(t *testing.T) {
+	var log bytes.Buffer
+	actual := publicerror.Describe(newUploadError(http.StatusServiceUnavailable, "server is busy"), slog.New(slog.NewTextHandler(&log, nil)))
+	if actual != "server is busy" || log.Len() > 0 {
+		t.Errorf("Describe = %q with log=%q, expected the refusal and no log", actual, log.String())
 	}
 }

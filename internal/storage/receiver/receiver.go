@@ -117,6 +117,8 @@ type uploadError struct {
 	error
 }
 
+func (e uploadError) Unwrap() error { return e.error }
+
 func newUploadError(status int, format string, arguments ...any) error {
 	return uploadError{status, publicerror.Errorf(format, arguments...)}
 }
