@@ -68,10 +68,15 @@ func (s *Service) findReceiptAuditor(own, server *audit.ServerStatus) *audit.Ser
 }
 
 func (s *Service) drawReceiptedFiles(own *audit.ServerStatus, change *changeset.FileChange, epoch uint64, now time.Time) {
+	// All signers share one period. With a period for each, some signer of every large publication would be due, and each would be decoded.
+	if len(change.Receipts) > 0 && now.Sub(s.schedule.receiptPeriodStart) >= s.config.Policy.AuditInterval {
+		s.schedule.receiptPeriodStart = now
+		clear(s.schedule.drawnSigners)
+	}
 	var operations []changeset.Operation
 	for _, receipt := range change.Receipts {
 		signer := s.Snapshot().Find(receipt.Server)
-		if signer == nil || len(receipt.OperationIndexes) == 0 || now.Sub(s.schedule.receiptDrawTimes[signer.Index]) < s.config.Policy.AuditInterval {
+		if signer == nil || len(receipt.OperationIndexes) == 0 || s.schedule.drawnSigners[signer.Index] {
 			continue
 		}
 		if operations == nil {
@@ -81,7 +86,7 @@ func (s *Service) drawReceiptedFiles(own *audit.ServerStatus, change *changeset.
 			}
 			operations = publication.Operations
 		}
-		s.schedule.receiptDrawTimes[signer.Index] = now
+		s.schedule.drawnSigners[signer.Index] = true
 		// The ledger has checked every index, but only the signatures that the quorum needed.
 		if _, err := receipt.AssembleEnvelope(operations).Verify(s.config.ArchiveID); err != nil || receipt.LastValidEpoch < epoch {
 			continue

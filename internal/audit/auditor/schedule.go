@@ -29,9 +29,10 @@ type schedule struct {
 	assignments       map[int]*auditAssignment
 	assignmentVersion uint64
 	nextRoundAt       time.Time
-	// receiptEpoch is the last epoch whose receipts were read, and receiptDrawTimes holds the last draw for each signer.
-	receiptEpoch     uint64
-	receiptDrawTimes map[int]time.Time
+	// receiptEpoch is the last epoch whose receipts were read, and drawnSigners has the signers with a draw since receiptPeriodStart.
+	receiptEpoch       uint64
+	receiptPeriodStart time.Time
+	drawnSigners       map[int]bool
 	// drawnReceipts holds the last samples of every signer, in case this server becomes its auditor.
 	drawnReceipts map[int][]drawnReceipt
 	// roundDeadline is when the round's attestation stops waiting for audits. It is zero between rounds.
@@ -49,7 +50,7 @@ type schedule struct {
 
 func newSchedule(policy membership.Policy) schedule {
 	return schedule{
-		assignments: map[int]*auditAssignment{}, runningCountByOperator: map[int]int{}, receiptDrawTimes: map[int]time.Time{}, drawnReceipts: map[int][]drawnReceipt{},
+		assignments: map[int]*auditAssignment{}, runningCountByOperator: map[int]int{}, drawnSigners: map[int]bool{}, drawnReceipts: map[int][]drawnReceipt{},
 		earlyLimiter: rate.NewLimiter(rate.Every(4*policy.AuditInterval), 3), earlyPeriod: policy.AttestationMinInterval,
 		readerLimiter: rate.NewLimiter(rate.Every(policy.AttestationMinInterval), 4),
 	}

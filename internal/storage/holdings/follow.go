@@ -18,6 +18,9 @@ import (
 // announceShardCount is the number of scanned shards between announcements.
 const announceShardCount = 1024
 
+// Reading a changed entry of the manifest costs about as much as recordsPerEntry records of a shard, and finding a shard recordsPerSeek.
+const recordsPerEntry, recordsPerSeek = 10, 50
+
 var errLedgerBehind = errors.New("the ledger is behind the saved inventory")
 
 // runFollower keeps the claims in step with the ledger and with the assignment.
@@ -86,30 +89,24 @@ func (k *inventoryKeeper) followLedger(ctx context.Context) error {
 	defer k.scanMutex.Unlock()
 	throughEpoch := k.getLedgerEpoch()
 	var afterEpoch uint64
-	var hasClaims, hasAdditions bool
-	k.update(func(c *claims) {
-		afterEpoch = c.epoch
-		hasClaims = slices.ContainsFunc(c.shards, func(flags shardFlags) bool { return flags&isClaimed != 0 })
-	})
+	k.update(func(c *claims) { afterEpoch = c.epoch })
 	if throughEpoch < afterEpoch {
 		return nil
 	}
 	if err := k.markRetiredForScan(); err != nil || throughEpoch == afterEpoch {
 		return err
 	}
-	if hasClaims {
-		var visitErr error
-		isInClaimedShard := func(id content.ID) bool { return k.hasFlags(k.getShard(id), isClaimed) }
-		err := k.config.Ledger.ScanAdded(afterEpoch, isInClaimedShard, func(record ledger.ObjectRecord) bool {
-			visitErr = ctx.Err()
-			if visitErr == nil && record.AddedEpoch <= throughEpoch {
-				hasAdditions, visitErr = true, k.followObject(record)
-			}
-			return visitErr == nil
-		})
-		if err := errors.Join(err, visitErr); err != nil {
-			return fmt.Errorf("scan additions after epoch=%d: %w", afterEpoch, err)
+	var hasAdditions bool
+	var visitErr error
+	err := k.scanAdded(afterEpoch, func(record ledger.ObjectRecord) bool {
+		visitErr = ctx.Err()
+		if visitErr == nil && record.AddedEpoch <= throughEpoch {
+			hasAdditions, visitErr = true, k.followObject(record)
 		}
+		return visitErr == nil
+	})
+	if err := errors.Join(err, visitErr); err != nil {
+		return fmt.Errorf("scan additions after epoch=%d: %w", afterEpoch, err)
 	}
 	k.update(func(c *claims) {
 		c.epoch = throughEpoch
@@ -117,6 +114,35 @@ func (k *inventoryKeeper) followLedger(ctx context.Context) error {
 			c.markChanged()
 		}
 	})
+	return nil
+}
+
+// scanAdded is [ledger.Ledger.ScanAdded] for the claimed shards. That reads every changed entry of the archive, so
+// a server with a small part of it reads its changed shards instead. See journal/work-for-each-epoch.md.
+func (k *inventoryKeeper) scanAdded(afterEpoch uint64, visit func(ledger.ObjectRecord) bool) error {
+	claimed := k.listShards(isClaimed)
+	var changed []uint32
+	var recordCount int64
+	for _, shard := range claimed {
+		if summary := k.config.Ledger.ShardSummary(shard); summary.LastAddedEpoch > afterEpoch {
+			changed, recordCount = append(changed, shard), recordCount+recordsPerSeek+summary.FileCount
+		}
+	}
+	// The other shards have changed in the same proportion, each by at least one entry.
+	if len(changed) > 0 && recordCount > recordsPerEntry*int64(len(changed)*k.config.Policy.ShardCount()/len(claimed)) {
+		isInClaimedShard := func(id content.ID) bool { return k.hasFlags(k.getShard(id), isClaimed) }
+		return k.config.Ledger.ScanAdded(afterEpoch, isInClaimedShard, visit)
+	}
+	isRunning := true
+	for _, shard := range changed {
+		err := k.config.Ledger.ScanShard(shard, func(record ledger.ObjectRecord) bool {
+			isRunning = !record.IsLive() || record.AddedEpoch <= afterEpoch || visit(record)
+			return isRunning
+		})
+		if err != nil || !isRunning {
+			return err
+		}
+	}
 	return nil
 }
 
