@@ -67,11 +67,7 @@ func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer 
 	if actual := response.Certificate.Header.Epoch; actual != epoch {
 		return fmt.Errorf("the answer has epoch=%d, expected %d", actual, epoch)
 	}
-	defer time.AfterFunc(slowFetchDelay, func() {
-		if response.Certificate.Header.ParentHash == state.HeaderHash && response.Certificate.Verify(s.ledger.ArchiveID(), state.Checkpoint().VoterKeys) == nil {
-			s.recordCertifiedHeader(response.Certificate.Header, peer)
-		}
-	}).Stop()
+	defer s.watchSlowCommit(state, response.Certificate, func(header certificate.Header) { s.recordCertifiedHeader(header, peer) }).Stop()
 	s.verifyAnswer(func() { err = s.ledger.Commit(response.Certificate, response.Set) })
 	return err
 }

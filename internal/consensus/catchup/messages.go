@@ -69,7 +69,7 @@ type snapshotResponse struct {
 
 func (s *Service) registerHandlers() {
 	registerHandler(s.network, statusMethod, transport.PriorityHigh, func(statusRequest) (status, error) { return s.getStatus(), nil })
-	registerHandler(s.network, epochMethod, transport.PriorityBulk, s.serveEpoch)
+	registerWaitingHandler(s.network, epochMethod, transport.PriorityBulk, s.serveEpoch)
 	registerHandler(s.network, snapshotMethod, transport.PriorityBulk, s.serveSnapshot)
 	registerHandler(s.network, pagesMethod, transport.PriorityBulk, s.servePages)
 	registerHandler(s.network, ancestorsMethod, transport.PriorityBulk, func(request ancestorsRequest) ([]signing.Hash, error) {
@@ -82,13 +82,17 @@ func (s *Service) registerHandlers() {
 }
 
 func registerHandler[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(Request) (Response, error)) {
+	registerWaitingHandler(network, method, priority, func(_ context.Context, request Request) (Response, error) { return serve(request) })
+}
+
+func registerWaitingHandler[Request, Response any](network transport.Network, method string, priority transport.Priority, serve func(context.Context, Request) (Response, error)) {
 	options := transport.Options{MaxBytes: maxRequestBytes, Priority: priority}
-	network.Handle(method, options, func(_ context.Context, _ signing.PublicKey, data []byte) ([]byte, error) {
+	network.Handle(method, options, func(ctx context.Context, _ signing.PublicKey, data []byte) ([]byte, error) {
 		request, err := signing.Decode[Request](data)
 		if err != nil {
 			return nil, err
 		}
-		response, err := serve(request)
+		response, err := serve(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -113,7 +117,8 @@ func (s *Service) getStatus() status {
 	return status{Epoch: state.Header.Epoch, IsReady: wakeup.IsClosed(s.ready), HeaderHash: &state.HeaderHash}
 }
 
-func (s *Service) serveEpoch(epoch uint64) (response epochResponse[cbor.RawMessage], err error) {
+func (s *Service) serveEpoch(ctx context.Context, epoch uint64) (response epochResponse[cbor.RawMessage], err error) {
+	s.waitForNextEpoch(ctx, epoch)
 	response.Certificate, err = s.ledger.Certificate(epoch)
 	if err == nil {
 		response.Set, err = s.ledger.EncodedChangeSet(epoch)

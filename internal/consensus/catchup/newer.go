@@ -87,6 +87,7 @@ func (s *Service) getKnownEpoch() uint64 {
 
 // recordCertifiedHeader takes a header whose certificate, from peer, has been verified.
 func (s *Service) recordCertifiedHeader(header certificate.Header, peer signing.PublicKey) {
+	s.recordUnstoredHeader(header)
 	s.newer.mutex.Lock()
 	defer s.newer.mutex.Unlock()
 	if header.Epoch <= s.getKnownEpoch() {

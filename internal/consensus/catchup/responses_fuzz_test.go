@@ -14,7 +14,7 @@ func FuzzResponses(f *testing.F) {
 	methods, source := []string{epochMethod, snapshotMethod, pagesMethod, ancestorsMethod}, ledgertest.Open(f, archive)
 	publishFiles(source, "a", 2)
 	certified, honest := source.Current().Header, joinServer(f, newMesh(f), 0, source, nil)
-	epochAnswer, epochErr := honest.serveEpoch(1)
+	epochAnswer, epochErr := honest.serveEpoch(f.Context(), 1)
 	snapshot, snapshotErr := honest.serveSnapshot(snapshotRequest{})
 	pages, pagesErr := honest.servePages([]signing.Hash{certified.ManifestRoot})
 	if epochErr != nil || snapshotErr != nil || pagesErr != nil {

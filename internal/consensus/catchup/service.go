@@ -82,7 +82,8 @@ type Service struct {
 
 	refreshes refreshQueue
 
-	newer newerEpochTracker
+	newer    newerEpochTracker
+	unstored atomic.Pointer[unstoredEpoch]
 	// lookups and locationLimiter bound the peer calls for reads of a [NewerEpoch].
 	lookups         chan struct{}
 	locationLimiter *rate.Limiter

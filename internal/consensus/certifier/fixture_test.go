@@ -12,6 +12,7 @@ import (
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -44,6 +45,9 @@ type testServer struct {
 	// isSilent makes every call to and from the server time out.
 	isSilent, isHalted atomic.Bool
 	clockOffset        atomic.Int64
+	// storing, if set, is the certified header that the server began to store at storingSince.
+	storing      atomic.Pointer[certificate.Header]
+	storingSince time.Time
 }
 
 // runMesh starts every server. All have finished Restart, and are older than a statement's lifetime.
@@ -88,6 +92,12 @@ func (s *testServer) start() {
 		ReadClock: func() (earliest, latest time.Time) {
 			now := time.Now().Add(time.Duration(s.clockOffset.Load()))
 			return now, now
+		},
+		FindUnstoredHeader: func() (certificate.Header, time.Time, bool) {
+			if header := s.storing.Load(); header != nil {
+				return *header, s.storingSince, header.Epoch > s.ledger.Current().Header.Epoch
+			}
+			return certificate.Header{}, time.Time{}, false
 		},
 		CheckHalted: func() error {
 			if s.isHalted.Load() {

@@ -98,10 +98,23 @@ func newHolder(config Config, tasks *taskGroup, fetcher *fetcher) *Holder {
 // It costs no peer call. It waits only while a renewal is in progress that has not followed a failure.
 func (h *Holder) FindProof(ctx context.Context) *Proof {
 	startedAt := time.Now()
-	if held := h.finishLookup(ctx, h.demandProof(ctx), startedAt); held != nil && held.ExpiryUnixMilli != 0 {
+	if held := h.finishLookup(ctx, h.replaceEndingProof(h.demandProof(ctx)), startedAt); held != nil && held.ExpiryUnixMilli != 0 {
 		return held.Proof
 	}
 	return nil
+}
+
+// replaceEndingProof returns the newest proof if held ends within a slot, and a slow ledger lacks the epoch of the later ones.
+// A client then looks for another server while its own certificate lasts.
+func (h *Holder) replaceEndingProof(held *heldProof) *heldProof {
+	if held == nil || time.Until(held.validUntil) >= slotDuration {
+		return held
+	}
+	all := *h.held.Load()
+	if _, _, isSlow := h.config.FindUnstoredHeader(); isSlow && len(all) > 0 && all[len(all)-1].Header.NextVoterSetHash == held.Header.NextVoterSetHash {
+		return all[len(all)-1]
+	}
+	return held
 }
 
 // FindFreshEpoch returns the earliest epoch from which the server's own answer to a request that has already arrived is fresh.
@@ -171,6 +184,9 @@ func (h *Holder) finishLookup(ctx context.Context, held *heldProof, startedAt ti
 }
 
 func (h *Holder) waitForImport(ctx context.Context, epoch uint64, timeout time.Duration) {
+	if _, behindSince, ok := h.config.FindUnstoredHeader(); ok { // After that long, the ledger is storing a large epoch.
+		timeout = min(timeout, maxReadDelay-time.Since(behindSince))
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_ = h.config.Ledger.WaitForEpoch(ctx, epoch) // Whoever gets the proof compares the epochs.

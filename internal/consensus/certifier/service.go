@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/peer/transport"
@@ -32,7 +33,7 @@ const (
 	maxRequestBytes = 256
 )
 
-// Config holds the dependencies of a [Service]. Only Metrics is optional. No callback may block.
+// Config holds the dependencies of a [Service]. Only FindUnstoredHeader and Metrics are optional. No callback may block.
 type Config struct {
 	Key     signing.PrivateKey
 	Ledger  *ledger.Ledger
@@ -41,6 +42,8 @@ type Config struct {
 	ReadClock func() (earliest, latest time.Time)
 	// NotifyEpoch reports that peer claims to hold a later epoch than the ledger.
 	NotifyEpoch func(peer signing.PublicKey, epoch uint64)
+	// FindUnstoredHeader returns a verified header that takes long to reach the ledger, and since when that is behind.
+	FindUnstoredHeader func() (header certificate.Header, behindSince time.Time, ok bool)
 	// CheckHalted returns an error while another history may replace the ledger. The server then signs
 	// nothing, and has no certificate.
 	CheckHalted func() error
@@ -50,6 +53,14 @@ type Config struct {
 }
 
 func (c Config) hasSoleSigner() bool { return freshness.HasSoleSigner(len(c.Ledger.Current().Voters)) }
+
+// findUnstoredHeader returns a header after state that its voters may sign in its place. A sole signer has no
+// quorum that a slow store could divide.
+func (c Config) findUnstoredHeader(state *ledger.State) (certificate.Header, bool) {
+	header, _, ok := c.FindUnstoredHeader()
+	return header, ok && header.Epoch > state.Header.Epoch && !freshness.HasSoleSigner(len(state.Voters)) &&
+		header.NextVoterSetHash == state.Header.NextVoterSetHash && header.RecordHash == state.Header.RecordHash
+}
 
 // Service is one server's part in freshness certificates. It is safe for concurrent use.
 type Service struct {
@@ -63,6 +74,9 @@ type Service struct {
 
 // New registers the peer handlers, which serve at once.
 func New(config Config) *Service {
+	if config.FindUnstoredHeader == nil {
+		config.FindUnstoredHeader = func() (_ certificate.Header, _ time.Time, ok bool) { return }
+	}
 	tasks := newTaskGroup()
 	signer, collector, fetcher := newSigner(config), newCollector(config, tasks), newFetcher(config, tasks)
 	registerHandler(config.Network, MethodSign, signer.signStatement)

@@ -17,8 +17,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// clockReadingSlack covers the drift between two conversions of one expiry to the monotonic clock.
-const clockReadingSlack = 10 * time.Millisecond
+const (
+	// clockReadingSlack covers the drift between two conversions of one expiry to the monotonic clock.
+	clockReadingSlack = 10 * time.Millisecond
+	// unstoredPollInterval is the time between the calls of [Config.FindUnstoredHeader] for a statement that waits.
+	unstoredPollInterval = 250 * time.Millisecond
+)
 
 type signRequest struct {
 	Epoch     uint64              `cbor:"1,keyasint"`
@@ -31,6 +35,8 @@ type signResponse struct {
 	LaterEpoch uint64             `cbor:"2,keyasint,omitempty"`
 	// Share accompanies Signature if the voter has an aggregation key.
 	Share aggregate.Share `cbor:"3,keyasint,omitempty"`
+	// IsUnstored means that the voter has verified the header, and cannot serve its epoch yet.
+	IsUnstored bool `cbor:"4,keyasint,omitempty"`
 }
 
 type acknowledgeResponse struct {
@@ -126,12 +132,14 @@ func (s *Signer) signStatement(ctx context.Context, from signing.PublicKey, requ
 		switch {
 		case err == nil:
 			signed := signing.Sign(s.config.Key, s.config.Ledger.ArchiveID(), request.Statement)
-			return signResponse{Signature: &signed.Signature, Share: s.shares.signShare(from, request.Statement)}, nil
+			return signResponse{Signature: &signed.Signature, Share: s.shares.signShare(from, request.Statement), IsUnstored: request.Epoch > response.LaterEpoch}, nil
 		case errors.Is(err, deadline.ErrSuperseded):
 			return response, nil
 		case errors.Is(err, deadline.ErrUnverified), errors.Is(err, deadline.ErrRestarting), errors.Is(err, deadline.ErrLocked):
 			select {
 			case <-changed:
+				continue
+			case <-time.After(unstoredPollInterval):
 				continue
 			case <-ctx.Done():
 			}
@@ -144,7 +152,12 @@ func (s *Signer) signStatement(ctx context.Context, from signing.PublicKey, requ
 func (s *Signer) permitStatement(state *ledger.State, request signRequest) error {
 	statement, headerHash := request.Statement, state.HeaderHash
 	if request.Epoch > state.Header.Epoch {
-		return deadline.ErrUnverified
+		unstored, ok := s.config.findUnstoredHeader(state)
+		if !ok || unstored.Epoch != request.Epoch {
+			return deadline.ErrUnverified
+		}
+		// A statement for a later certified header claims less than one for the ledger's, so the rules for that one suffice.
+		headerHash, request.Epoch = unstored.Hash(), state.Header.Epoch
 	} else if request.Epoch < state.Header.Epoch {
 		stored, err := s.config.Ledger.Certificate(request.Epoch)
 		if err != nil || stored.Header.NextVoterSetHash != state.Header.NextVoterSetHash {

@@ -98,12 +98,14 @@ func (c *cluster) start(serverIndex int) {
 	require.NoError(c.t, err)
 	s.follower, s.certifier = follower, certifier.New(certifier.Config{
 		Key: c.archive.ServerKeys[serverIndex], Ledger: s.ledger, Network: network, NotifyEpoch: follower.Notify, CheckHalted: follower.CheckHalted,
-		ReadClock: func() (earliest, latest time.Time) { return time.Now(), time.Now() },
+		FindUnstoredHeader: follower.FindUnstoredHeader,
+		ReadClock:          func() (earliest, latest time.Time) { return time.Now(), time.Now() },
 	})
 	config := Config{
 		DataDirectory: "/data", FileSystem: s.fileSystem, ArchiveID: c.archive.ID, Key: c.archive.ServerKeys[serverIndex],
 		Incarnation: signing.NewIncarnation(), Policy: c.archive.Genesis.Policy, Ledger: s.ledger, Network: network,
 		NotifyEpoch: follower.Notify, Refresh: follower.Refresh, Anchor: s.anchor, Observer: s.certifier.Signer,
+		Commit: follower.Commit, FindUnstoredHeader: follower.FindUnstoredHeader,
 	}
 	if c.configure != nil {
 		c.configure(serverIndex, &config)

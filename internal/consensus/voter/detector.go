@@ -89,7 +89,7 @@ func (d *detector) probe(key signing.PublicKey, maxAge time.Duration) {
 	d.probes.Go(func() {
 		ctx, cancel := context.WithTimeout(d.ctx, probeTimeout)
 		defer cancel()
-		_, err := d.network.Call(ctx, key, MethodProbe, nil)
+		_, err := d.network.Call(ctx, key, MethodProbe, proposerProbe)
 		timer.Stop()
 		d.mutex.Lock()
 		defer d.mutex.Unlock()

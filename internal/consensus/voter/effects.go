@@ -118,7 +118,7 @@ func (s *Service) commitDecision(decision epoch.Decision) {
 	set, err := s.application.decodeSet(decision.ChangeSet)
 	if err == nil {
 		s.isCommitting.Store(true)
-		err = s.config.Ledger.Commit(decision.Certificate, set)
+		err = s.config.Commit(decision.Certificate, set)
 		s.isCommitting.Store(false)
 	}
 	if decision.From == s.key && isSoleVoter && err == nil {

@@ -41,7 +41,7 @@ const (
 	// MethodWake is one-way, and carries the [epoch.Position] of a voter whose pending change
 	// the proposer has not certified. The receiver starts its round timer.
 	MethodWake = "voter.wake/1"
-	// MethodProbe has an empty request and an empty response. It opens a link and shows that the peer runs.
+	// MethodProbe takes nothing or proposerProbe, and has an empty response. It opens a link and shows that the peer runs.
 	MethodProbe = "voter.probe/1"
 	// MethodPosition has an empty request, and returns the receiver's [epoch.Position], whose epoch is 0 while it starts.
 	MethodPosition = "voter.position/1"
@@ -88,7 +88,23 @@ func (s *Service) registerHandlers() {
 	network.Handle(MethodWake, high(envelopeBytes), s.handleWake)
 	network.Handle(MethodDiskFailure, high(envelopeBytes), s.handleDiskFailure)
 	network.Handle(MethodPosition, high(envelopeBytes), s.status.handlePosition)
-	network.Handle(MethodProbe, high(envelopeBytes), func(context.Context, signing.PublicKey, []byte) ([]byte, error) { return nil, nil })
+	network.Handle(MethodProbe, high(envelopeBytes), s.handleProbe)
+}
+
+// proposerProbe is the request of [MethodProbe] that is answered once the receiver could propose.
+var proposerProbe = []byte{1}
+
+// handleProbe delays a proposerProbe during a slow store. The others then skip this voter's round instead of timing out.
+func (s *Service) handleProbe(ctx context.Context, _ signing.PublicKey, request []byte) ([]byte, error) {
+	if s.config.FindUnstoredHeader == nil || len(request) == 0 {
+		return nil, nil
+	}
+	if header, _, ok := s.config.FindUnstoredHeader(); ok {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		return nil, s.config.Ledger.WaitForEpoch(ctx, header.Epoch)
+	}
+	return nil, nil
 }
 
 func (s *Service) handleMessage(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {

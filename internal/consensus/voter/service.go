@@ -26,6 +26,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/trustfile"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/certificate"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/evidence"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -91,6 +92,10 @@ type Config struct {
 	// Refresh waits until the ledger has the newest epoch that peers can prove. It is called
 	// before a change is rejected.
 	Refresh func(ctx context.Context) error
+	// Commit stores a decision. The default is that of Ledger. It blocks.
+	Commit func(certificate.Certificate, changeset.Set) error
+	// FindUnstoredHeader reports whether a certified epoch takes long to reach the ledger. Probes then wait for it.
+	FindUnstoredHeader func() (header certificate.Header, behindSince time.Time, ok bool)
 	// SubmitEvidence and SubmitConflict receive double votes of one incarnation and of two. They may block.
 	SubmitEvidence func(evidence.Evidence) error
 	SubmitConflict func(evidence.VoteConflict) error
@@ -136,6 +141,9 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Refresh == nil {
 		c.Refresh = func(context.Context) error { return nil }
+	}
+	if c.Commit == nil {
+		c.Commit = c.Ledger.Commit
 	}
 	if c.SubmitEvidence == nil {
 		c.SubmitEvidence = func(evidence.Evidence) error { return nil }

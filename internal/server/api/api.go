@@ -51,6 +51,8 @@ type Catchup interface {
 	CaughtUp() <-chan struct{}
 	// FindNewestEpoch asks a few peers, for a bounded time. The ledger may not have that epoch yet.
 	FindNewestEpoch(ctx context.Context) (uint64, error)
+	// FindUnstoredHeader returns a verified header that takes long to reach the ledger, and since when that is behind.
+	FindUnstoredHeader() (header certificate.Header, behindSince time.Time, ok bool)
 	// CheckHalted returns an error while the server has halted because of another history or a recovery.
 	CheckHalted() error
 	// Certificate returns the certificate of a past epoch.

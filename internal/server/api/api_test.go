@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
@@ -233,5 +234,17 @@ func TestIsolatedServerDeniesNothingAndMarksItsLookups(t *testing.T) {
 		if answer, err := protocol.ParseAnswer(actual.Body.Bytes()); err != nil || len(answer.Pages) == 0 || answer.Freshness != nil {
 			t.Errorf("lookup of path=%s: status=%d error=%v, expected pages without a freshness certificate", path, actual.Code, err)
 		}
+	}
+}
+
+func TestServerThatStoresALargeEpochRefusesALaterClientWithoutAPoll(t *testing.T) {
+	mesh := apitest.Start(t, 1)
+	mesh.Servers[0].CutOff()
+	mesh.Source.Advance()
+	mesh.Servers[0].BehindSince.Store(new(time.Now().Add(-time.Minute)))
+	query := signing.Encode(protocol.Query{Epoch: mesh.Source.Current().Header.Epoch})
+	actual := sendRequest(mesh, http.MethodGet, protocol.SmallQueryRoute+base64.RawURLEncoding.EncodeToString(query), nil)
+	if actual.Code != http.StatusServiceUnavailable || !strings.Contains(actual.Body.String(), "still being fetched") {
+		t.Errorf("status=%d body=%q, expected 503 because an epoch is still being fetched", actual.Code, actual.Body)
 	}
 }

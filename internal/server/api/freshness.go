@@ -41,6 +41,9 @@ func (h *Handler) catchUpWithClient(ctx context.Context, clientEpoch uint64) err
 	if h.config.Ledger.Current().Header.Epoch >= clientEpoch {
 		return nil
 	}
+	if _, behindSince, ok := h.config.Catchup.FindUnstoredHeader(); ok && time.Since(behindSince) >= importTimeout {
+		return &statusError{http.StatusServiceUnavailable, catchup.ErrBehind} // A large epoch takes far longer than another server's answer.
+	}
 	var watcher sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer watcher.Wait()

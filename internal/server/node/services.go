@@ -161,7 +161,7 @@ func (n *node) buildNetwork(s *Services, peerListener net.Listener) (err error) 
 	s.Gossip.OnEpoch(s.Catchup.Notify)
 	s.Certifier = certifier.New(certifier.Config{
 		Key: n.key, Ledger: s.Ledger, Network: s.Network, ReadClock: s.Gossip.VoterClock.ReadBounds,
-		NotifyEpoch: s.Catchup.Notify, AuditInterval: s.policy.AuditInterval, Metrics: s.metrics,
+		NotifyEpoch: s.Catchup.Notify, FindUnstoredHeader: s.Catchup.FindUnstoredHeader, AuditInterval: s.policy.AuditInterval, Metrics: s.metrics,
 		CheckHalted: func() error {
 			return cmp.Or(s.Catchup.CheckHalted(), n.anchor.Get().CheckVoting(s.Ledger.Current().Header.Epoch+1))
 		},
@@ -238,7 +238,7 @@ func (n *node) buildVoter(s *Services) (err error) {
 		DataDirectory: n.config.DataDirectory, ArchiveID: s.ArchiveID, Key: n.key, Incarnation: signing.NewIncarnation(),
 		Policy: s.policy, Ledger: s.Ledger, Network: s.Network,
 		CheckHistory: s.Catchup.CheckHalted, Ready: s.Catchup.Ready(), CaughtUp: s.Catchup.CaughtUp(), Anchor: n.anchor,
-		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh,
+		Now: s.Gossip.GetVoterTime, NotifyEpoch: s.Catchup.Notify, Refresh: s.Catchup.Refresh, Commit: s.Catchup.Commit, FindUnstoredHeader: s.Catchup.FindUnstoredHeader,
 		SubmitEvidence: s.Gossip.SubmitEvidence, SubmitConflict: s.Gossip.SubmitConflict, LoadEvidence: s.Gossip.Evidence,
 		Observer:     s.Certifier.Signer,
 		IsDraining:   s.Holdings.IsDraining,

@@ -73,6 +73,8 @@ type Server struct {
 	IsStarting atomic.Bool
 	// IsImporting makes it act as one that is still fetching a newer epoch.
 	IsImporting atomic.Bool
+	// BehindSince, if set, is when it began to store a large epoch.
+	BehindSince atomic.Pointer[time.Time]
 	// IsIsolated makes it act as one that reaches too few voters: it has no freshness certificate, and no waits.
 	IsIsolated atomic.Bool
 
@@ -275,6 +277,13 @@ func (p peers) FindNewestEpoch(context.Context) (uint64, error) {
 		return 0, catchup.ErrBehind
 	}
 	return 0, nil
+}
+
+func (p peers) FindUnstoredHeader() (header certificate.Header, behindSince time.Time, ok bool) {
+	if since := p.server.BehindSince.Load(); since != nil {
+		return header, *since, true
+	}
+	return header, behindSince, false
 }
 
 func (peers) CheckHalted() error { return nil }
