@@ -103,8 +103,8 @@ func newSustainCommand() *cobra.Command {
 		}
 		defer func() { err = errors.Join(err, stopProfile()) }()
 		var closeReaders func() error
-		var markedCount atomic.Int64
-		workload.Readers, closeReaders, err = load.OpenReaders(state, *clientCount, 0, &markedCount)
+		workload.MarkedCount = new(atomic.Int64)
+		workload.Readers, closeReaders, err = load.OpenReaders(state, *clientCount, 0, workload.MarkedCount)
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,6 @@ func newSustainCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report.MarkedCount = markedCount.Load()
 		data, err := json.Marshal(report)
 		return errors.Join(err, os.WriteFile(*outputPath, data, 0o644))
 	})
@@ -163,7 +162,7 @@ func printScaleReport(command *cobra.Command, report *scale.Report, phases []str
 	for index, phase := range phases {
 		fmt.Fprintf(output, "%s\n%s", phase, report.Summarize(starts[index], starts[index+1]))
 	}
-	fmt.Fprintf(output, "all\n%smarked answers: %d\nwrong answers: %d\n", report.Summarize(0, math.MaxInt), report.MarkedCount, report.WrongCount)
+	fmt.Fprintf(output, "all\n%swrong answers: %d\n", report.Summarize(0, math.MaxInt), report.WrongCount)
 	if report.WrongCount > 0 {
 		return errors.New("a read returned wrong bytes")
 	}

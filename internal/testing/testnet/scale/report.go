@@ -82,6 +82,8 @@ func (t Tally) String() string {
 type Second struct {
 	ReadsBySize [len(sizeBounds)]Tally `json:"reads_by_size"`
 	Saves       Tally                  `json:"saves"`
+	// MarkedCount is the number of answers that ended in this second, and that no freshness certificate covered.
+	MarkedCount int64 `json:"marked_count,omitempty"`
 }
 
 // Report is the outcome of a workload, or the sum of several with one start time.
@@ -89,8 +91,6 @@ type Report struct {
 	StartTime  time.Time `json:"start_time"`
 	Seconds    []Second  `json:"seconds"`
 	WrongCount int       `json:"wrong_count"`
-	// MarkedCount is the number of answers that no freshness certificate covered.
-	MarkedCount int64 `json:"marked_count"`
 	// Errors holds the first failure of each second and size class, up to maxErrorCount.
 	Errors []string `json:"errors,omitempty"`
 }
@@ -132,9 +132,8 @@ func (r *Report) Merge(other Report) error {
 		for class := range sum.ReadsBySize {
 			sum.ReadsBySize[class] = mergeTallies(sum.ReadsBySize[class], second.ReadsBySize[class])
 		}
-		sum.Saves = mergeTallies(sum.Saves, second.Saves)
+		sum.Saves, sum.MarkedCount = mergeTallies(sum.Saves, second.Saves), sum.MarkedCount+second.MarkedCount
 	}
-	r.MarkedCount += other.MarkedCount
 	r.WrongCount, r.Errors = r.WrongCount+other.WrongCount, append(r.Errors, other.Errors...)
 	return nil
 }
@@ -144,7 +143,7 @@ func sumSeconds(seconds []Second) (sum Second, reads Tally) {
 		for class, tally := range second.ReadsBySize {
 			sum.ReadsBySize[class] = mergeTallies(sum.ReadsBySize[class], tally)
 		}
-		sum.Saves = mergeTallies(sum.Saves, second.Saves)
+		sum.Saves, sum.MarkedCount = mergeTallies(sum.Saves, second.Saves), sum.MarkedCount+second.MarkedCount
 	}
 	return sum, mergeTallies(sum.ReadsBySize[:]...)
 }
@@ -167,6 +166,6 @@ func (r *Report) Summarize(first, end int) string {
 			worst, worstStart = window, start
 		}
 	}
-	fmt.Fprintf(&text, "  worst 10 s, from %d s: %s\n  saves     %s\n", worstStart, worst, sum.Saves)
+	fmt.Fprintf(&text, "  worst 10 s, from %d s: %s\n  marked    %d\n  saves     %s\n", worstStart, worst, sum.MarkedCount, sum.Saves)
 	return text.String()
 }

@@ -6,10 +6,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/dataset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/testnet/load"
 )
@@ -31,6 +33,8 @@ type Workload struct {
 	Duration       time.Duration
 	Readers        []load.Reader
 	Publisher      *client.Publisher
+	// MarkedCount, if set, is the counter of marked answers that Readers increment.
+	MarkedCount *atomic.Int64
 }
 
 type expectedFile struct {
@@ -85,7 +89,12 @@ func (w Workload) Run(ctx context.Context) (*Report, error) {
 	saving.Go(func() {
 		saveRecords = load.Replay(ctx, saves, load.Options{Readers: []load.Reader{w.saveFile}, StartTime: w.StartTime, Timeout: saveTimeout})
 	})
+	samplingContext, endSampling := context.WithCancel(ctx)
+	if w.MarkedCount != nil {
+		saving.Go(func() { w.sampleMarkedCount(samplingContext, report) })
+	}
 	records := load.Replay(ctx, reads, load.Options{Readers: w.Readers, StartTime: w.StartTime, Timeout: readTimeout, DigestInterval: 1})
+	endSampling()
 	saving.Wait()
 	for index, record := range records {
 		object := expected[index].object
@@ -99,6 +108,14 @@ func (w Workload) Run(ctx context.Context) (*Report, error) {
 		report.addSave(saves[index], record)
 	}
 	return report, nil
+}
+
+// sampleMarkedCount moves the counter into each second of report.
+func (w Workload) sampleMarkedCount(ctx context.Context, report *Report) {
+	for index := range int((w.Duration + readTimeout) / time.Second) {
+		_ = testnet.Sleep(ctx, time.Until(w.StartTime.Add(time.Duration(index+1)*time.Second))) // Once ctx ends, one second gets the rest.
+		report.getSecond(min(index, max(0, int(w.Duration/time.Second)-1))).MarkedCount += w.MarkedCount.Swap(0)
+	}
 }
 
 func (w Workload) saveFile(ctx context.Context, request load.Request, _ io.Writer) (string, error) {
