@@ -111,9 +111,9 @@ func (s *Service) removeCertifiedChanges(newestEpoch uint64) {
 	}
 	isCertified := map[signing.Hash]bool{}
 	for number := newestEpoch; number > s.parent.Header.Epoch && number+entryEpochCount > newestEpoch; number-- {
-		set, _ := s.config.Ledger.ChangeSet(number) // Without the set, BuildProposal finds them.
-		for _, change := range set {
-			isCertified[change.Hash()] = true
+		hashes, _ := s.config.Ledger.ListChangeHashes(number) // Without the set, BuildProposal finds them.
+		for _, hash := range hashes {
+			isCertified[hash] = true
 		}
 	}
 	s.pool.removeIf(func(entry *poolEntry) bool { return isCertified[entry.hash] })

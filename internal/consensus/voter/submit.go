@@ -161,8 +161,8 @@ func (u *submission) searchNewEpochs() uint64 {
 	newest := u.service.config.Ledger.Current().Header.Epoch
 	for last := min(newest, u.checkedEpoch+ledger.RecentSetCount); u.checkedEpoch < last; {
 		u.checkedEpoch++
-		set, err := u.service.config.Ledger.ChangeSet(u.checkedEpoch)
-		if err == nil && slices.ContainsFunc(set, func(member changeset.Change) bool { return member.Hash() == u.hash }) {
+		hashes, err := u.service.config.Ledger.ListChangeHashes(u.checkedEpoch)
+		if err == nil && slices.Contains(hashes, u.hash) {
 			return u.checkedEpoch
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/publicerror"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/catchup"
@@ -21,8 +22,12 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 )
 
-// listBatchSize is the number of children read from the manifest at one time.
-const listBatchSize = 1024
+const (
+	// listBatchSize is the number of children read from the manifest at one time.
+	listBatchSize = 1024
+	// startTimeout covers the catch-up of a server that has missed little. After it, a client is better served by a prompt 503.
+	startTimeout = 5 * time.Second
+)
 
 var errNotReady = publicerror.Errorf("this server is still fetching the newest epoch")
 
@@ -58,6 +63,8 @@ type Ledger struct {
 	purges      purgeSearch
 	// lastFreshEpoch is that of the last certificate. It outlasts the certificate, whose header may take longer to arrive.
 	lastFreshEpoch atomic.Uint64
+	// startDeadline is startTimeout after the first request that found the server starting.
+	startDeadline atomic.Pointer[time.Time]
 }
 
 func (l *Ledger) checkReady() error {
@@ -69,9 +76,24 @@ func (l *Ledger) checkReady() error {
 	}
 }
 
+// waitUntilReady is checkReady after a wait until startDeadline, since a plain client asks no other server.
+func (l *Ledger) waitUntilReady(ctx context.Context) error {
+	if l.checkReady() == nil {
+		return nil
+	}
+	l.startDeadline.CompareAndSwap(nil, new(time.Now().Add(startTimeout)))
+	ctx, cancel := context.WithDeadline(ctx, *l.startDeadline.Load())
+	defer cancel()
+	select {
+	case <-l.Catchup.CaughtUp():
+	case <-ctx.Done():
+	}
+	return l.checkReady()
+}
+
 // Resolve implements lookup.Catalog. A miss costs what a hit costs, except in an epoch that the server lacks.
 func (l *Ledger) Resolve(ctx context.Context, reference lookup.Reference) (lookup.File, error) {
-	if err := l.checkReady(); err != nil {
+	if err := l.waitUntilReady(ctx); err != nil {
 		return lookup.File{}, err
 	}
 	freshEpoch, hasProof := l.findFreshEpoch(ctx)
@@ -247,7 +269,7 @@ func (l *Ledger) resolveHash(reference lookup.Reference) (lookup.File, error) {
 
 // RefreshEpoch implements lookup.Catalog.
 func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
-	if err := l.checkReady(); err != nil {
+	if err := l.waitUntilReady(ctx); err != nil {
 		return 0, err
 	}
 	return l.Catchup.FindNewestEpoch(ctx)
@@ -255,7 +277,7 @@ func (l *Ledger) RefreshEpoch(ctx context.Context) (uint64, error) {
 
 // ConfirmEpoch implements lookup.Catalog.
 func (l *Ledger) ConfirmEpoch(ctx context.Context, selectedEpoch uint64) (epoch uint64, isConfirmed bool, err error) {
-	if err := l.checkReady(); err != nil {
+	if err := l.waitUntilReady(ctx); err != nil {
 		return 0, false, err
 	}
 	freshEpoch, hasProof := l.findFreshEpoch(ctx)

@@ -14,8 +14,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/gateway/lookup"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
 type fakeCatchup struct {
@@ -176,6 +174,7 @@ func TestOnlyALookupOfAnUnknownEpochAsksPeers(t *testing.T) {
 		t.Errorf("Resolve in an epoch that is being fetched: %v, expected ErrBehind", err)
 	}
 	peers.ready = make(chan struct{})
+	catalog.startDeadline.Store(new(time.Now()))
 	_, resolveError := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch))
 	if _, err := catalog.RefreshEpoch(t.Context()); !errors.Is(err, errNotReady) || !errors.Is(resolveError, errNotReady) {
 		t.Errorf("before Ready: Resolve = %v, RefreshEpoch = %v; expected errNotReady", resolveError, err)
@@ -244,16 +243,20 @@ func TestLivePathIsAnsweredFromAHeaderThatArrivesLate(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReadJustBeforeCatchUpIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		catalog, store, peers := newTestCatalog(t)
-		store.Publish(map[string][]byte{"f": []byte("x")})
-		peers.ready = make(chan struct{})
-		time.AfterFunc(500*time.Millisecond, func() { close(peers.ready) })
-		_, earlyErr := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch))
-		<-peers.ready
-		_, err := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch))
-		require.NoError(t, err)
-		knownissue.ExpectFailure(t, earlyErr == nil, "Resolve = %v half a second before the server has caught up", earlyErr)
-	})
+func TestReadJustBeforeCatchUpWaitsForIt(t *testing.T) {
+	for catchUpTime, expectedErr := range map[time.Duration]error{500 * time.Millisecond: nil, time.Minute: errNotReady} {
+		synctest.Test(t, func(t *testing.T) {
+			catalog, store, peers := newTestCatalog(t)
+			store.Publish(map[string][]byte{"f": []byte("x")})
+			peers.ready = make(chan struct{})
+			startedAt := time.Now()
+			defer time.AfterFunc(catchUpTime, func() { close(peers.ready) }).Stop()
+			for range 2 {
+				_, err := catalog.Resolve(t.Context(), byPath("f", lookup.LatestEpoch))
+				if elapsed, expected := time.Since(startedAt), min(catchUpTime, startTimeout); !errors.Is(err, expectedErr) || elapsed != expected {
+					t.Errorf("catchUpTime=%v: Resolve = %v at elapsed=%v, expected %v at %v", catchUpTime, err, elapsed, expectedErr, expected)
+				}
+			}
+		})
+	}
 }
