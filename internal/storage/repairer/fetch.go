@@ -2,7 +2,10 @@ package repairer
 
 import (
 	"context"
+	"errors"
 	"io"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -27,6 +30,10 @@ func (p *puller) fetch(ctx context.Context, object content.Object, output io.Wri
 		s.metrics.fetchedObjects.Inc()
 		return nil
 	}
+	if isBlockedByAll(err, s.listMirrors(object)) {
+		p.job.blocked.Store(object.ID, true) // It counts as no failure, which would hide the shard's further objects.
+		return err
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.failureCounts[s.getShard(object)]++
@@ -34,6 +41,17 @@ func (p *puller) fetch(ctx context.Context, object content.Object, output io.Wri
 		p.failureCounts[s.getShard(object)] += maxShardFailureCount
 	}
 	return err
+}
+
+// isBlockedByAll reports whether err has the status 451 of each of claimants, of which there is at least one.
+func isBlockedByAll(err error, claimants []download.Mirror) bool {
+	readErr, isReadError := errors.AsType[*download.Error](err)
+	return isReadError && len(claimants) > 0 && !slices.ContainsFunc(claimants, func(claimant download.Mirror) bool {
+		return !slices.ContainsFunc(readErr.Failures, func(failure download.Failure) bool {
+			refusal, isRefusal := errors.AsType[*download.StatusError](failure.Err)
+			return failure.Mirror.ID == claimant.ID && isRefusal && refusal.Status == http.StatusUnavailableForLegalReasons
+		})
+	})
 }
 
 // downloadRange returns the number of bytes that it wrote to output.

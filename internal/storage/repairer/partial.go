@@ -35,11 +35,11 @@ func (s *Service) finishPartialTasks(j *job, failed map[uint32]bool) {
 	for _, t := range j.tasks {
 		if !t.IsPartial {
 			if failed[t.shard] {
-				s.claimWithoutLostFiles(t.shard)
+				s.claimWithoutLostFiles(j, t.shard)
 			}
 			continue
 		}
-		if needed, err := s.listNeeded(t); err != nil || len(needed) > 0 {
+		if needed, err := s.listNeeded(t); err != nil || !j.areAllBlocked(needed) {
 			continue
 		}
 		if !s.claimPartially(t.shard) {
@@ -51,16 +51,23 @@ func (s *Service) finishPartialTasks(j *job, failed map[uint32]bool) {
 	}
 }
 
-// claimWithoutLostFiles claims a shard whose fetch has failed, if it lacks only objects that no verified server claims.
+// claimWithoutLostFiles claims a shard whose fetch has failed, if it lacks only objects that no verified server claims or sends.
 // Without that, the intact files of a shard that every holder has retracted would never count again.
-func (s *Service) claimWithoutLostFiles(shard uint32) {
+func (s *Service) claimWithoutLostFiles(j *job, shard uint32) {
 	if s.config.Holdings.Inventory().Shards.Contains(shard) {
 		return
 	}
 	missing, err := s.config.Holdings.MissingObjects(shard, maxShardObjectCount)
-	if err == nil && len(s.selectClaimed(shard, missing)) == 0 {
+	if err == nil && j.areAllBlocked(s.selectClaimed(shard, missing)) {
 		s.claimPartially(shard)
 	}
+}
+
+func (j *job) areAllBlocked(objects []content.Object) bool {
+	return !slices.ContainsFunc(objects, func(object content.Object) bool {
+		_, isBlocked := j.blocked.Load(object.ID)
+		return !isBlocked
+	})
 }
 
 func (s *Service) claimPartially(shard uint32) (isDone bool) {

@@ -62,6 +62,8 @@ type job struct {
 	progress attestation.Repair
 	// pendingBytes is the space that the job has yet to reserve. It is an estimate until the job has listed its objects.
 	pendingBytes atomic.Int64
+	// blocked has the content.ID of each object that all of its verified claimants have refused to this job.
+	blocked sync.Map
 }
 
 func (j *job) isUrgent() bool { return j.tasks[0].IsUrgent }
