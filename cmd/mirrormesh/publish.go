@@ -122,7 +122,7 @@ SOURCE may be s3://BUCKET/PREFIX, which is read with your AWS configuration. --u
 	command.Flags().BoolVar(&flags.skipSpecial, "skip-special", false, "leave out special files and links that are not to a file or a directory inside SOURCE, and S3 keys that cannot be paths")
 	command.Flags().StringVar(&flags.urlList, "urls", "", "import the URLs in the file `LIST`: one on each line, and after a tab its name, if that is not its path")
 	command.Flags().BoolVar(&flags.isAnonymous, "no-sign-request", false, "read a public bucket without your AWS credentials")
-	command.Flags().BoolVar(&flags.allowTypeMismatch, "allow-type-mismatch", false, "import an HTML page or a compressed response although its name states another type")
+	command.Flags().BoolVar(&flags.allowTypeMismatch, "allow-type-mismatch", false, "import HTML, JSON, XML or a compressed response although its name states another type")
 	command.Flags().Var(&flags.temporarySpace, "temporary-space", "store at most this `SIZE` of an import in TMPDIR; what does not fit in half of it is downloaded twice")
 	command.MarkFlagsMutuallyExclusive("checksums", "bag", "skip-special")
 	command.MarkFlagsMutuallyExclusive("delete", "keep-extra")

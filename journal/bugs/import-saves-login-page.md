@@ -8,4 +8,4 @@
 
 **Test.** `TestResponseOfAnotherTypeThanItsNameIsRefused`. nginx gave the same before and after.
 
-**Cost.** Data that a server labels as HTML needs `--allow-type-mismatch`. An error page of another type still passes.
+**Cost.** Data that a server labels as HTML needs `--allow-type-mismatch`. [JSON and XML](import-saves-json-error.md) followed.

@@ -42,14 +42,28 @@ func listCodingExtensions(coding string) []string {
 	return nil
 }
 
-// checkPage refuses an HTML response, such as a sign-in or error page, unless name is that of an HTML file
-// and no redirect from requested led to a page with another name.
+// dataExtensions are those of common formats that are neither JSON nor XML. Many others are one of those, so an unknown extension passes.
+var dataExtensions = strings.Fields(`.csv .tsv .tab .dat .bin .nc .nc4 .cdf .h5 .hdf .hdf4 .hdf5 .he5 .h5ad .grb .grb2 .grib .grib2 .bufr .fits .fit .fts .root
+	.parquet .orc .arrow .feather .avro .npy .npz .mat .rds .rdata .pkl .pt .safetensors .sqlite .db .gpkg .shp .dbf .las .laz .sav .dta .xls .pdf
+	.tif .tiff .png .jpg .jpeg .jp2 .gif .dcm .nii .mrc .wav .flac .mp3 .mp4 .mkv .bam .bai .cram .sam .vcf .bcf .bed .fa .fasta .fq .fastq .sra
+	.zip .tar .tgz .7z .rar .iso`)
+
+// checkPage refuses what may be a sign-in or error page: JSON or XML under the name of another format, and HTML unless
+// name is that of an HTML file and no redirect from requested led to a page with another name.
 func checkPage(name string, requested *url.URL, answer *http.Response) error {
+	const advice = "it may be a sign-in or error page; pass --allow-type-mismatch to save it"
 	mediaType, _, _ := strings.Cut(strings.ToLower(answer.Header.Get("Content-Type")), ";")
 	if mediaType = strings.TrimSpace(mediaType); mediaType != "text/html" && mediaType != "application/xhtml+xml" {
+		isDocument := hasExtension(mediaType, "/json", "+json", "/xml", "+xml")
+		// A server may label a compressed file with the type of its contents.
+		if hasExtension(name, ".gz", ".bgz", ".bz2", ".xz", ".zst") {
+			name = strings.TrimSuffix(name, path.Ext(name))
+		}
+		if isDocument && hasExtension(name, dataExtensions...) {
+			return fmt.Errorf("the response has Content-Type=%q, but the name is that of a %s file: %s", mediaType, path.Ext(name), advice)
+		}
 		return nil
 	}
-	const advice = "it may be a sign-in or error page; pass --allow-type-mismatch to save it"
 	if getStem(answer.Request.URL.Path) != getStem(requested.Path) {
 		return fmt.Errorf("the URL redirects to another page with Content-Type=%q: %s", mediaType, advice)
 	}

@@ -42,7 +42,7 @@ var ErrChanged = errors.New("changed after it was listed")
 type Options struct {
 	// IsAnonymous signs no request to a bucket.
 	IsAnonymous bool
-	// AllowsTypeMismatch accepts an HTML page or a compressed response under a name that states another type.
+	// AllowsTypeMismatch accepts HTML, JSON, XML or a compressed response under a name that states another type.
 	AllowsTypeMismatch bool
 }
 

@@ -63,11 +63,13 @@ func redirectTo(target string, handler http.HandlerFunc) http.HandlerFunc {
 
 func TestResponseOfAnotherTypeThanItsNameIsRefused(t *testing.T) {
 	page, compressed := serveWithHeader("Content-Type", "Text/HTML; charset=utf-8"), serveWithHeader("Content-Encoding", "gzip")
+	jsonError, xmlError := serveWithHeader("Content-Type", "application/problem+json"), serveWithHeader("Content-Type", "text/xml; charset=utf-8")
 	for _, test := range []struct {
 		name     string
 		handler  http.HandlerFunc
 		expected string
 	}{
+		{"a.nc", jsonError, "sign-in"}, {"a.CSV.gz", xmlError, "sign-in"}, {"a.geojson", jsonError, "a.geojson=data"}, {"a.xml.gz", xmlError, "a.xml.gz=data"},
 		{"a.nc", page, "sign-in"}, {"a.nc", redirectTo("/login", page), "sign-in"}, {"a.html", redirectTo("/login", page), "sign-in"},
 		{"a.html", page, "a.html=data"}, {"a.html", redirectTo("/v2/a", page), "a.html=data"},
 		{"a.csv", compressed, "Content-Encoding"}, {"a.csv.gz", compressed, "a.csv.gz=data"}, {"a.csv", serveWithHeader("Content-Encoding", "utf-8"), "a.csv=data"},
@@ -164,14 +166,14 @@ func TestFileWithoutATimeHasThatOfTheImport(t *testing.T) {
 	require.NoError(t, tree.Close())
 }
 
-func TestKnownIssueErrorDocumentThatIsNotHTMLIsImported(t *testing.T) {
+func TestKnownIssueErrorDocumentWithAFittingTypeIsImported(t *testing.T) {
 	const document = `{"error": "sign in"}`
-	tree, err := openURLs(t, "URL/a.nc", Options{}, func(writer http.ResponseWriter, request *http.Request) {
+	tree, err := openURLs(t, "URL/a.json", Options{}, func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		serveText(oldTime, document)(writer, request)
 	})
 	actual := runImport(t, tree, err)
-	knownissue.ExpectFailure(t, actual != "a.nc="+document, "result=%q", actual)
+	knownissue.ExpectFailure(t, actual != "a.json="+document, "result=%q", actual)
 }
 
 func TestEmptyAnswerToARangeIsNotTakenForTheFile(t *testing.T) {

@@ -131,7 +131,7 @@ type Options struct {
 	TemporaryBytes int64
 	// IsAnonymous signs no request to a bucket.
 	IsAnonymous bool
-	// AllowsTypeMismatch imports an HTML page or a compressed response under a name that states another type.
+	// AllowsTypeMismatch imports HTML, JSON, XML or a compressed response under a name that states another type.
 	AllowsTypeMismatch bool
 	// OnScanned, if not nil, is called concurrently with the progress of [Tree.Scan].
 	OnScanned func(fileCount, byteCount int64)
