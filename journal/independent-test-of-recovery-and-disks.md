@@ -53,6 +53,6 @@ Another model read these fixes, and ran nothing.
 
 | Find | State |
 |---|---|
-| `checkOfflineDisks` took a server that gave no report for one without offline disks, so `--skip-missing --ignore-later-histories` could give up the files of an earlier release's unmounted disk | Fixed. It has no test of its own |
+| `checkOfflineDisks` took a server that gave no report for one without offline disks, so `--skip-missing --ignore-later-histories` could give up the files of an earlier release's unmounted disk | Fixed. `TestFileIsMissingOnlyIfEveryActiveServerReportsNoOfflineDisk` was added later |
 | The second command of `TestMergeChangesNothingBeforeItHasEveryFile` stopped at an earlier refusal | Restored |
-| `PlanAnnouncement` silences a server's report without copying the marks of a merge that a second recovery lost. A merge beside a shorter history could then publish a file that the lost one retired | Open, not reproduced |
+| `PlanAnnouncement` silences a server's report without copying the marks of a merge that a second recovery lost. A merge beside a shorter history could then publish a file that the lost one retired | [Reproduced and fixed later](bugs/merge-revives-retirement-of-another-branch.md) |

@@ -96,10 +96,7 @@ Models read these from the code, and reproduced none.
 
 | Suspected bug | Record |
 |---|---|
-| A merge can publish a file that a lost history retired: after an announcement, beside an unreadable ledger, or with two lost branches of one generation | [independent-test-of-recovery-and-disks](independent-test-of-recovery-and-disks.md) |
-| A holder of a lost file without its epoch keeps it only for one retention period after the recovery | [deletion-guard](deletion-guard.md) |
-| A busy sole voter with a wrong clock ends a retention period early | [wrong-clock-deletes-retired-bytes](bugs/wrong-clock-deletes-retired-bytes.md) |
 | After a client's certificate has expired, one slow lookup delays all its reads | [intermittent-failures](intermittent-failures.md) |
 
-Two bugs that a tester showed on real processes also lack a test. A mirror whose virtual machine was paused with its clocks serves a replaced version unmarked for up to 3 s.
-If all holders block one file, the other files of its shard gain no further holder.
+The others of this list have since been fixed: [a merge's retired files](bugs/merge-revives-retirement-of-another-branch.md), [a holder without the epoch](bugs/holder-without-the-epoch-deletes-lost-file.md),
+[a sole voter's clock](bugs/busy-sole-voter-ends-retention.md) and [a file that all holders block](bugs/blocked-file-stops-repair-of-its-shard.md). A paused virtual machine [now has a test](wrong-answers-that-stay.md).

@@ -372,6 +372,16 @@ func TestKnownIssueMergeForgetsARetiredAddition(t *testing.T) {
 	knownissue.ExpectFailure(t, isFound && latest.IsRetired(), "versions=%q after the merge of a retired path=b", archive.describe(selectAll))
 }
 
+// A publication that finds its files unchanged leaves only a fence, which expires.
+func TestKnownIssueMergeCannotNameAConfirmedFile(t *testing.T) {
+	base := newBranch(t, "d/a=0 e/a=0")
+	lost, archive := base.fork(0).applySteps("d/a=1 e/a=1"), base.fork(100)
+	confirmed := &changeset.Precondition{Epoch: archive.Header.Epoch, Ranges: []manifest.PathRange{manifest.NewDirectoryRange("d")}}
+	require.NoError(t, archive.tryPublication(changeset.Publication{Precondition: confirmed}))
+	undecided := archive.planMerge(Choices{}, lost.toHistory(base.Header.Epoch)).Undecided
+	knownissue.ExpectFailure(t, len(undecided) != 2 || undecided[0].Change != undecided[1].Change, "undecided=%v, of which only d/a was confirmed", undecided)
+}
+
 func TestAdditionToAChangedDirectoryNeedsAChoice(t *testing.T) {
 	for _, test := range []struct {
 		choices        Choices
