@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -76,58 +77,64 @@ func checkNewOrMarked(t *testing.T, reader *client.Client, path string) {
 
 func TestNewReaderPassesAnIsolatedServerUnlessItsBytesAreMarked(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	firstEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("old"), "retired": []byte("withdrawn")})
-	isolateServers(mesh.Servers[0])
-	mesh.Publish(map[string][]byte{"replaced": []byte("new"), "added": []byte("new")})
-	mesh.Source.Retire("obsolete", "retired")
-	open := func() *client.Client { return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL}) }
-	delayAnswers(mesh.Servers[1:]...)
-	checkNewOrMarked(t, open(), "replaced")
-	checkMarkedRead(t, open(), "added", "new", false)
-	checkMarkedRead(t, open(), "blake3:"+content.DescribeBytes([]byte("new")).ID.String(), "new", false)
-	_ = checkReadError(t, open(), "absent", client.ErrNotFound)
-	if files := collectValues(t, open().Walk(t.Context(), "", 0)); len(files) != 2 || files[0].Path != "added" {
-		t.Errorf("files=%+v, expected the two of the newest epoch", files)
-	}
-	for reference, epoch := range map[string]uint64{"retired": firstEpoch, "blake3:" + content.DescribeBytes([]byte("withdrawn")).ID.String(): 0} {
-		if result, err := open().Read(t.Context(), reference, client.ReadOptions{Epoch: epoch}, io.Discard); !errors.Is(err, client.ErrRetired) && !result.File.IsUnconfirmed {
-			t.Errorf("Read(%q) in epoch=%d: err=%v, expected ErrRetired or a mark", reference, epoch, err)
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 4)
+		firstEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("old"), "retired": []byte("withdrawn")})
+		isolateServers(mesh.Servers[0])
+		mesh.Publish(map[string][]byte{"replaced": []byte("new"), "added": []byte("new")})
+		mesh.Source.Retire("obsolete", "retired")
+		open := func() *client.Client { return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL}) }
+		delayAnswers(mesh.Servers[1:]...)
+		checkNewOrMarked(t, open(), "replaced")
+		checkMarkedRead(t, open(), "added", "new", false)
+		checkMarkedRead(t, open(), "blake3:"+content.DescribeBytes([]byte("new")).ID.String(), "new", false)
+		_ = checkReadError(t, open(), "absent", client.ErrNotFound)
+		if files := collectValues(t, open().Walk(t.Context(), "", 0)); len(files) != 2 || files[0].Path != "added" {
+			t.Errorf("files=%+v, expected the two of the newest epoch", files)
 		}
-	}
+		for reference, epoch := range map[string]uint64{"retired": firstEpoch, "blake3:" + content.DescribeBytes([]byte("withdrawn")).ID.String(): 0} {
+			if result, err := open().Read(t.Context(), reference, client.ReadOptions{Epoch: epoch}, io.Discard); !errors.Is(err, client.ErrRetired) && !result.File.IsUnconfirmed {
+				t.Errorf("Read(%q) in epoch=%d: err=%v, expected ErrRetired or a mark", reference, epoch, err)
+			}
+		}
+	})
 }
 
 func TestNewReaderPrefersAConfirmedAnswerToAnIsolatedServer(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	firstEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("old"), "retired": []byte("withdrawn")})
-	isolateServers(mesh.Servers[0])
-	mesh.Publish(map[string][]byte{"replaced": []byte("new")})
-	mesh.Source.Retire("obsolete", "retired")
-	open := func() *client.Client {
-		return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
-	}
-	delayAnswers(mesh.Servers[1:]...)
-	checkMarkedRead(t, open(), "replaced", "new", false)
-	_ = checkReadError(t, open(), "retired", client.ErrRetired)
-	_ = checkReadError(t, open(), "blake3:"+content.DescribeBytes([]byte("withdrawn")).ID.String(), client.ErrRetired)
-	if _, err := open().Read(t.Context(), "retired", client.ReadOptions{Epoch: firstEpoch}, io.Discard); !errors.Is(err, client.ErrRetired) {
-		t.Errorf("Read in epoch=%d: err=%v, expected ErrRetired", firstEpoch, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 4)
+		firstEpoch := mesh.Publish(map[string][]byte{"replaced": []byte("old"), "retired": []byte("withdrawn")})
+		isolateServers(mesh.Servers[0])
+		mesh.Publish(map[string][]byte{"replaced": []byte("new")})
+		mesh.Source.Retire("obsolete", "retired")
+		open := func() *client.Client {
+			return openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
+		}
+		delayAnswers(mesh.Servers[1:]...)
+		checkMarkedRead(t, open(), "replaced", "new", false)
+		_ = checkReadError(t, open(), "retired", client.ErrRetired)
+		_ = checkReadError(t, open(), "blake3:"+content.DescribeBytes([]byte("withdrawn")).ID.String(), client.ErrRetired)
+		if _, err := open().Read(t.Context(), "retired", client.ReadOptions{Epoch: firstEpoch}, io.Discard); !errors.Is(err, client.ErrRetired) {
+			t.Errorf("Read in epoch=%d: err=%v, expected ErrRetired", firstEpoch, err)
+		}
+	})
 }
 
 func TestSearchBeforeAMarkKeepsTheBytesOfAMeshWithoutAQuorum(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	mesh.Publish(map[string][]byte{"file": []byte("data")})
-	isolateServers(mesh.Servers...)
-	lookupCount := countQueries(mesh.Servers, func(query protocol.Query) bool { return len(query.Paths) > 0 })
-	reader := openReader(t, mesh, client.Options{})
-	reader.DisableReadHedging()
-	checkMarkedRead(t, reader, "file", "data", true)
-	if actual := lookupCount.Load(); actual != 1 {
-		t.Errorf("lookupCount=%d, expected 1", actual)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 4)
+		mesh.Publish(map[string][]byte{"file": []byte("data")})
+		isolateServers(mesh.Servers...)
+		lookupCount := countQueries(mesh.Servers, func(query protocol.Query) bool { return len(query.Paths) > 0 })
+		reader := openReader(t, mesh, client.Options{})
+		reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+		checkMarkedRead(t, reader, "file", "data", true)
+		if actual := lookupCount.Load(); actual != 1 {
+			t.Errorf("lookupCount=%d, expected 1", actual)
+		}
+	})
 }
 
 func TestIsolatedHolderDoesNotConfirmACachedPath(t *testing.T) {
@@ -157,79 +164,87 @@ func TestPollCountsOnlyAuthenticatedOperators(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			mesh := apitest.Start(t, 4)
-			mesh.Publish(map[string][]byte{"saved": {2}})
-			liar := mesh.Servers[0]
-			for index, alias := range mesh.Servers[:3] {
-				fault := rewriteAnswer(func(answer *protocol.Answer) {
-					edit(answer, index)
-					answer.Location, answer.Pages = nil, nil
-				})
-				alias.SetFault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
-					fault(writer, request, liar.Handler)
-				})
-			}
-			delayAnswers(mesh.Servers[3])
-			for range 5 {
-				if _, err := openReader(t, mesh, client.Options{ServerURL: liar.URL}).Resolve(t.Context(), "blake3:"+content.DescribeBytes([]byte{2}).ID.String(), 0); err != nil {
-					t.Fatal(err)
+			synctest.Test(t, func(t *testing.T) {
+				mesh := apitest.StartInMemory(t, 4)
+				mesh.Publish(map[string][]byte{"saved": {2}})
+				liar := mesh.Servers[0]
+				for index, alias := range mesh.Servers[:3] {
+					fault := rewriteAnswer(func(answer *protocol.Answer) {
+						edit(answer, index)
+						answer.Location, answer.Pages = nil, nil
+					})
+					alias.SetFault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+						fault(writer, request, liar.Handler)
+					})
 				}
-			}
+				delayAnswers(mesh.Servers[3])
+				for range 5 {
+					if _, err := openReader(t, mesh, client.Options{ServerURL: liar.URL}).Resolve(t.Context(), "blake3:"+content.DescribeBytes([]byte{2}).ID.String(), 0); err != nil {
+						t.Fatal(err)
+					}
+				}
+			})
 		})
 	}
 }
 
 func TestPollOfAnArchiveWithOneVoterAsksOtherServers(t *testing.T) {
 	t.Parallel()
-	current, stale := apitest.Start(t, 1), apitest.Start(t, 1)
-	expected := current.Publish(map[string][]byte{"saved": {1}})
-	isolateServers(stale.Servers...)
-	delayAnswers(current.Servers...)
-	actual, err := openReader(t, current, client.Options{ServerURL: stale.Servers[0].URL}).Refresh(t.Context())
-	if err != nil || actual.Number != expected {
-		t.Errorf("Refresh = %+v, %v; expected epoch=%d", actual, err, expected)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		current, stale := apitest.StartInMemory(t, 1), apitest.StartInMemory(t, 1)
+		expected := current.Publish(map[string][]byte{"saved": {1}})
+		isolateServers(stale.Servers...)
+		delayAnswers(current.Servers...)
+		actual, err := openReader(t, current, client.Options{ServerURL: stale.Servers[0].URL}).Refresh(t.Context())
+		if err != nil || actual.Number != expected {
+			t.Errorf("Refresh = %+v, %v; expected epoch=%d", actual, err, expected)
+		}
+	})
 }
 
 func TestUnrequestedLocationDoesNotWinAPoll(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	mesh.Publish(map[string][]byte{"known": {1}})
-	liar := mesh.Servers[0]
-	liar.CutOff()
-	liar.SetFault(rewriteAnswer(func(answer *protocol.Answer) { answer.Location, answer.Statement = &protocol.Location{Path: "x"}, nil }))
-	mesh.Publish(map[string][]byte{"saved": {2}})
-	delayAnswers(mesh.Servers[1:]...)
-	checkRead(t, openReader(t, mesh, client.Options{ServerURL: liar.URL}), "saved", []byte{2})
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 4)
+		mesh.Publish(map[string][]byte{"known": {1}})
+		liar := mesh.Servers[0]
+		liar.CutOff()
+		liar.SetFault(rewriteAnswer(func(answer *protocol.Answer) { answer.Location, answer.Statement = &protocol.Location{Path: "x"}, nil }))
+		mesh.Publish(map[string][]byte{"saved": {2}})
+		delayAnswers(mesh.Servers[1:]...)
+		checkRead(t, openReader(t, mesh, client.Options{ServerURL: liar.URL}), "saved", []byte{2})
+	})
 }
 
 func TestHolderMapCannotFillAPoll(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	mesh.Publish(map[string][]byte{"known": {1}})
-	liar := mesh.Servers[0]
-	liar.CutOff()
-	liar.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		alias, route, _ := strings.Cut(request.URL.Path, "/v1/")
-		request.URL.Path = "/v1/" + route
-		rewriteAnswer(func(answer *protocol.Answer) {
-			answer.Operator, answer.Routing = len(alias), nil
-			for index := range answer.HolderMap {
-				answer.HolderMap[index].Mirror.Verified = false
-			}
-			for index := 0; index < 6 && len(answer.HolderMap) > 0; index++ {
-				mirror := protocol.Mirror{ID: client.ServerID{byte(1 + index)}, Operator: index, URL: liar.URL + "/" + strings.Repeat("a", 1+index), Verified: true}
-				answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: answer.HolderMap[0].Shards})
-			}
-		})(writer, request, honest)
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 4)
+		mesh.Publish(map[string][]byte{"known": {1}})
+		liar := mesh.Servers[0]
+		liar.CutOff()
+		liar.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			alias, route, _ := strings.Cut(request.URL.Path, "/v1/")
+			request.URL.Path = "/v1/" + route
+			rewriteAnswer(func(answer *protocol.Answer) {
+				answer.Operator, answer.Routing = len(alias), nil
+				for index := range answer.HolderMap {
+					answer.HolderMap[index].Mirror.Verified = false
+				}
+				for index := 0; index < 6 && len(answer.HolderMap) > 0; index++ {
+					mirror := protocol.Mirror{ID: client.ServerID{byte(1 + index)}, Operator: index, URL: liar.URL + "/" + strings.Repeat("a", 1+index), Verified: true}
+					answer.HolderMap = append(answer.HolderMap, protocol.MirrorShards{Mirror: mirror, Shards: answer.HolderMap[0].Shards})
+				}
+			})(writer, request, honest)
+		})
+		delayAnswers(mesh.Servers[1:]...)
+		reader := openReader(t, mesh, client.Options{ServerURL: liar.URL})
+		reader.RefreshHolderMap(t.Context())
+		expected := mesh.Publish(map[string][]byte{"saved": {2}})
+		if actual, err := reader.Refresh(t.Context()); err != nil || actual.Number != expected {
+			t.Errorf("Refresh = %+v, %v; expected epoch=%d", actual, err, expected)
+		}
 	})
-	delayAnswers(mesh.Servers[1:]...)
-	reader := openReader(t, mesh, client.Options{ServerURL: liar.URL})
-	reader.RefreshHolderMap(t.Context())
-	expected := mesh.Publish(map[string][]byte{"saved": {2}})
-	if actual, err := reader.Refresh(t.Context()); err != nil || actual.Number != expected {
-		t.Errorf("Refresh = %+v, %v; expected epoch=%d", actual, err, expected)
-	}
 }
 
 func TestReadOfNoBytesDoesNotTrustTheCache(t *testing.T) {
@@ -274,17 +289,19 @@ func TestNewestEpochIsSavedBeforeClose(t *testing.T) {
 
 func TestCacheRefusesARetiredFileThatOnlyItsHashNames(t *testing.T) {
 	t.Parallel()
-	mesh, data := apitest.Start(t, 1), []byte("withdrawn")
-	mesh.Publish(map[string][]byte{"file": data})
-	reader, object := openReader(t, mesh, client.Options{}), content.DescribeBytes(data)
-	cache, file := newCache(t, reader, ""), client.File{BLAKE3: object.ID, SHA256: object.SHA256, Size: object.Size}
-	for _, expected := range []error{nil, client.ErrRetired} {
-		if _, err := cache.ReadFile(t.Context(), file, client.Range{}, io.Discard); !errors.Is(err, expected) {
-			t.Errorf("ReadFile: err=%v, expected %v", err, expected)
+	synctest.Test(t, func(t *testing.T) {
+		mesh, data := apitest.StartInMemory(t, 1), []byte("withdrawn")
+		mesh.Publish(map[string][]byte{"file": data})
+		reader, object := openReader(t, mesh, client.Options{}), content.DescribeBytes(data)
+		cache, file := newCache(t, reader, ""), client.File{BLAKE3: object.ID, SHA256: object.SHA256, Size: object.Size}
+		for _, expected := range []error{nil, client.ErrRetired} {
+			if _, err := cache.ReadFile(t.Context(), file, client.Range{}, io.Discard); !errors.Is(err, expected) {
+				t.Errorf("ReadFile: err=%v, expected %v", err, expected)
+			}
+			if expected == nil {
+				mesh.Source.Retire("consent", "file")
+				reader.ExpireCertificate()
+			}
 		}
-		if expected == nil {
-			mesh.Source.Retire("consent", "file")
-			reader.ExpireCertificate()
-		}
-	}
+	})
 }

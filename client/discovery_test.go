@@ -13,7 +13,7 @@ import (
 
 // startWithOneSeed returns a mesh of 4 servers whose archive file names only the first.
 func startWithOneSeed(t *testing.T) *apitest.Mesh {
-	mesh := apitest.Start(t, 4)
+	mesh := startMesh(t, 4)
 	keepSeeds(t, mesh, 1)
 	return mesh
 }

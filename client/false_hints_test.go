@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -87,23 +88,25 @@ func TestAliasesOfOneMirrorFailNoRead(t *testing.T) {
 		for _, hasMap := range []bool{false, true} {
 			t.Run(fmt.Sprintf("status=%d hasMap=%v", status, hasMap), func(t *testing.T) {
 				t.Parallel()
-				mesh := apitest.Start(t, 4)
-				mesh.Publish(map[string][]byte{"file": []byte("data")})
-				startAliasing(mesh.Servers[0], 200, refuseObjects(status))
-				var reads sync.WaitGroup
-				for range 16 { // A further lookup goes to a random server.
-					reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
-					reader.DisableReadHedging()
-					if hasMap {
-						reader.RefreshHolderMap(t.Context())
-					}
-					reads.Go(func() {
-						if _, err := reader.Read(t.Context(), "file", client.ReadOptions{}, io.Discard); err != nil {
-							t.Errorf("Read: %.300v", err)
+				synctest.Test(t, func(t *testing.T) {
+					mesh := apitest.StartInMemory(t, 4)
+					mesh.Publish(map[string][]byte{"file": []byte("data")})
+					startAliasing(mesh.Servers[0], 200, refuseObjects(status))
+					var reads sync.WaitGroup
+					for range 16 { // A further lookup goes to a random server.
+						reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
+						reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+						if hasMap {
+							reader.RefreshHolderMap(t.Context())
 						}
-					})
-				}
-				reads.Wait()
+						reads.Go(func() {
+							if _, err := reader.Read(t.Context(), "file", client.ReadOptions{}, io.Discard); err != nil {
+								t.Errorf("Read: %.300v", err)
+							}
+						})
+					}
+					reads.Wait()
+				})
 			})
 		}
 	}
@@ -111,112 +114,122 @@ func TestAliasesOfOneMirrorFailNoRead(t *testing.T) {
 
 func TestRefusalsOfAliasesFailNoLookup(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	mesh.Publish(map[string][]byte{"file": []byte("data")})
-	liar := mesh.Servers[0]
-	startAliasing(liar, 250, refuseObjects(http.StatusNotFound))
-	for range 8 {
-		reader := openReader(t, mesh, client.Options{ServerURL: liar.URL})
-		reader.DisableReadHedging()
-		reader.RefreshHolderMap(t.Context())
-		fault := liar.GetFault()
-		liar.SetFault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
-			writer.WriteHeader(http.StatusNotFound)
-		})
-		if _, err := reader.Resolve(t.Context(), "file", 0); err != nil {
-			t.Fatalf("Resolve: %.300v", err)
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 4)
+		mesh.Publish(map[string][]byte{"file": []byte("data")})
+		liar := mesh.Servers[0]
+		startAliasing(liar, 250, refuseObjects(http.StatusNotFound))
+		for range 8 {
+			reader := openReader(t, mesh, client.Options{ServerURL: liar.URL})
+			reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+			reader.RefreshHolderMap(t.Context())
+			fault := liar.GetFault()
+			liar.SetFault(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+				writer.WriteHeader(http.StatusNotFound)
+			})
+			if _, err := reader.Resolve(t.Context(), "file", 0); err != nil {
+				t.Fatalf("Resolve: %.300v", err)
+			}
+			liar.SetFault(fault)
 		}
-		liar.SetFault(fault)
-	}
+	})
 }
 
 func TestSignedURLsDecideADisputedDirectory(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	mesh.Publish(map[string][]byte{"file": []byte("data")})
-	keepSeeds(t, mesh, 2)
-	var attestations protocol.Attestations
-	for index, server := range mesh.Servers {
-		signed, err := attestation.Sign(mesh.Source.Archive.ServerKeys[index], mesh.Source.Archive.ID, attestation.Statement{UnixMilli: time.Now().UnixMilli(), PublicURL: server.URL})
-		require.NoError(t, err)
-		attestations.Attestations = append(attestations.Attestations, signed.Signed())
-	}
-	mesh.Servers[1].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		time.Sleep(100 * time.Millisecond) // The aliases are nearer.
-		if request.URL.Path == protocol.AttestationsRoute {
-			_, _ = writer.Write(signing.Encode(attestations))
-		} else {
-			honest.ServeHTTP(writer, request)
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 4)
+		mesh.Publish(map[string][]byte{"file": []byte("data")})
+		keepSeeds(t, mesh, 2)
+		var attestations protocol.Attestations
+		for index, server := range mesh.Servers {
+			signed, err := attestation.Sign(mesh.Source.Archive.ServerKeys[index], mesh.Source.Archive.ID, attestation.Statement{UnixMilli: time.Now().UnixMilli(), PublicURL: server.URL})
+			require.NoError(t, err)
+			attestations.Attestations = append(attestations.Attestations, signed.Signed())
+		}
+		mesh.Servers[1].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			time.Sleep(100 * time.Millisecond) // The aliases are nearer.
+			if request.URL.Path == protocol.AttestationsRoute {
+				_, _ = writer.Write(signing.Encode(attestations))
+			} else {
+				honest.ServeHTTP(writer, request)
+			}
+		})
+		startAliasing(mesh.Servers[0], 200, refuseObjects(http.StatusNotFound))
+		for _, hasMap := range []bool{false, true} {
+			reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
+			reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+			if hasMap {
+				reader.RefreshHolderMap(t.Context())
+			}
+			if actual, err := reader.FetchAddress(t.Context()); err != nil || actual != mesh.Servers[0].URL {
+				t.Errorf("hasMap=%v: FetchAddress = %q, %v; expected %q", hasMap, actual, err, mesh.Servers[0].URL)
+			}
+			searched := reader.ListSearchedServers(t.Context(), client.Hash{1})
+			if !slices.ContainsFunc(searched, func(mirror download.Mirror) bool { return mirror.URL == mesh.Servers[3].URL }) {
+				t.Errorf("hasMap=%v: the search asks %v, expected %s among them", hasMap, searched, mesh.Servers[3].URL)
+			}
 		}
 	})
-	startAliasing(mesh.Servers[0], 200, refuseObjects(http.StatusNotFound))
-	for _, hasMap := range []bool{false, true} {
-		reader := openReader(t, mesh, client.Options{ServerURL: mesh.Servers[0].URL})
-		reader.DisableReadHedging()
-		if hasMap {
-			reader.RefreshHolderMap(t.Context())
-		}
-		if actual, err := reader.FetchAddress(t.Context()); err != nil || actual != mesh.Servers[0].URL {
-			t.Errorf("hasMap=%v: FetchAddress = %q, %v; expected %q", hasMap, actual, err, mesh.Servers[0].URL)
-		}
-		searched := reader.ListSearchedServers(t.Context(), client.Hash{1})
-		if !slices.ContainsFunc(searched, func(mirror download.Mirror) bool { return mirror.URL == mesh.Servers[3].URL }) {
-			t.Errorf("hasMap=%v: the search asks %v, expected %s among them", hasMap, searched, mesh.Servers[3].URL)
-		}
-	}
 }
 
 func TestRejectionsOfAliasesAreNotFinal(t *testing.T) {
 	t.Parallel()
-	mesh, reader, publisher := startWritableMesh(t, certifyChange)
-	liar := mesh.Servers[0]
-	startAliasing(liar, 200, func(writer http.ResponseWriter, request *http.Request) bool {
-		if request.URL.Path == protocol.ChangesRoute {
-			_, _ = writer.Write(signing.Encode(protocol.ChangeResult{Rejection: &changeset.Rejection{Code: changeset.CodeInvalid, Message: "false"}}))
+	synctest.Test(t, func(t *testing.T) {
+		mesh, reader, publisher := startWritableMesh(t, certifyChange)
+		liar := mesh.Servers[0]
+		startAliasing(liar, 200, func(writer http.ResponseWriter, request *http.Request) bool {
+			if request.URL.Path == protocol.ChangesRoute {
+				_, _ = writer.Write(signing.Encode(protocol.ChangeResult{Rejection: &changeset.Rejection{Code: changeset.CodeInvalid, Message: "false"}}))
+			}
+			return request.URL.Path == protocol.ChangesRoute
+		})
+		reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+		reader.RefreshHolderMap(t.Context())
+		if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{}); err != nil {
+			t.Errorf("Publish = %v, expected success", err)
 		}
-		return request.URL.Path == protocol.ChangesRoute
 	})
-	reader.DisableReadHedging()
-	reader.RefreshHolderMap(t.Context())
-	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{}); err != nil {
-		t.Errorf("Publish = %v, expected success", err)
-	}
 }
 
 func TestLongRegionIsNeitherSentNorSaved(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	mesh.Publish(map[string][]byte{"file": []byte("data")})
-	region := strings.Repeat("r", 2<<20)
-	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
-		answer.Routing = &protocol.Routing{Region: region, Distances: []protocol.Distance{{Region: region + "2", RoundTrip: time.Second}}}
-	}))
-	options := client.Options{ServerURL: mesh.Servers[0].URL, StateDirectory: t.TempDir()}
-	reader := openReader(t, mesh, options)
-	reader.DisableReadHedging()
-	for range 3 {
-		if _, err := reader.Resolve(t.Context(), "file", 0); err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 4)
+		mesh.Publish(map[string][]byte{"file": []byte("data")})
+		region := strings.Repeat("r", 2<<20)
+		mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
+			answer.Routing = &protocol.Routing{Region: region, Distances: []protocol.Distance{{Region: region + "2", RoundTrip: time.Second}}}
+		}))
+		options := client.Options{ServerURL: mesh.Servers[0].URL, StateDirectory: t.TempDir()}
+		reader := openReader(t, mesh, options)
+		reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+		for range 3 {
+			if _, err := reader.Resolve(t.Context(), "file", 0); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	checkRead(t, reader, "file", []byte("data"))
-	require.NoError(t, reader.Close())
-	saved, err := os.ReadFile(filepath.Join(options.StateDirectory, reader.ArchiveID().String()+".checkpoint"))
-	if err != nil || bytes.Contains(saved, []byte(region)) {
-		t.Errorf("the checkpoint file has byteCount=%d and err=%v, expected no false region", len(saved), err)
-	}
+		checkRead(t, reader, "file", []byte("data"))
+		require.NoError(t, reader.Close())
+		saved, err := os.ReadFile(filepath.Join(options.StateDirectory, reader.ArchiveID().String()+".checkpoint"))
+		if err != nil || bytes.Contains(saved, []byte(region)) {
+			t.Errorf("the checkpoint file has byteCount=%d and err=%v, expected no false region", len(saved), err)
+		}
+	})
 }
 
 func TestAnswerToALookupIsBounded(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 1)
-	mesh.Publish(map[string][]byte{"file": []byte("data")})
-	mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
-		answer.HolderMap = []protocol.MirrorShards{{Shards: make([]byte, 9<<20)}}
-	}))
-	if _, err := openReader(t, mesh, client.Options{}).Resolve(t.Context(), "file", 0); err == nil || !strings.Contains(err.Error(), "maxBytes") {
-		t.Errorf("Resolve = %v, expected an error that names maxBytes", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 1)
+		mesh.Publish(map[string][]byte{"file": []byte("data")})
+		mesh.Servers[0].SetFault(rewriteAnswer(func(answer *protocol.Answer) {
+			answer.HolderMap = []protocol.MirrorShards{{Shards: make([]byte, 9<<20)}}
+		}))
+		if _, err := openReader(t, mesh, client.Options{}).Resolve(t.Context(), "file", 0); err == nil || !strings.Contains(err.Error(), "maxBytes") {
+			t.Errorf("Resolve = %v, expected an error that names maxBytes", err)
+		}
+	})
 }
 
 func TestStatusOfOneServerCannotHideAStall(t *testing.T) {

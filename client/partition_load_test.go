@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -19,23 +20,25 @@ import (
 
 func TestConcurrentReadsShareTheLookupThatFindsNoCertificate(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 6)
-	files := generateFiles("data", 40)
-	mesh.Publish(files)
-	reader := openReader(t, mesh, client.Options{})
-	reader.DisableReadHedging()
-	collectValues(t, reader.Walk(t.Context(), "data", 0))
-	isolateServers(mesh.Servers...)
-	reader.ExpireCertificate()
-	lookupCount := countQueries(mesh.Servers, func(query protocol.Query) bool { return len(query.Paths) > 0 })
-	var reads sync.WaitGroup
-	for path := range files {
-		reads.Go(func() { checkMarkedRead(t, reader, path, path, true) })
-	}
-	reads.Wait()
-	if actual := lookupCount.Load(); actual != 1 {
-		t.Errorf("lookupCount=%d for %d reads, expected 1", actual, len(files))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 6)
+		files := generateFiles("data", 40)
+		mesh.Publish(files)
+		reader := openReader(t, mesh, client.Options{})
+		reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+		collectValues(t, reader.Walk(t.Context(), "data", 0))
+		isolateServers(mesh.Servers...)
+		reader.ExpireCertificate()
+		lookupCount := countQueries(mesh.Servers, func(query protocol.Query) bool { return len(query.Paths) > 0 })
+		var reads sync.WaitGroup
+		for path := range files {
+			reads.Go(func() { checkMarkedRead(t, reader, path, path, true) })
+		}
+		reads.Wait()
+		if actual := lookupCount.Load(); actual != 1 {
+			t.Errorf("lookupCount=%d for %d reads, expected 1", actual, len(files))
+		}
+	})
 }
 
 func TestReadDoesNotWaitForServersWithoutACertificate(t *testing.T) {
@@ -52,17 +55,19 @@ func TestReadDoesNotWaitForServersWithoutACertificate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			mesh := apitest.Start(t, 4)
-			epoch := mesh.Publish(map[string][]byte{"file": []byte("data")})
-			isolateServers(mesh.Servers...)
-			setFaults(mesh.Servers[test.answeringCount:], pauseRequest)
-			var warningCount atomic.Int32
-			reader := openReader(t, mesh, client.Options{OnUnconfirmed: func(client.Epoch) { warningCount.Add(1) }})
-			ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
-			defer cancel()
-			if _, err := reader.Read(ctx, test.reference, client.ReadOptions{Epoch: test.epoch * epoch}, io.Discard); err != nil || warningCount.Load() != 1 {
-				t.Errorf("Read: err=%v, warningCount=%d; expected no error and 1 warning", err, warningCount.Load())
-			}
+			synctest.Test(t, func(t *testing.T) {
+				mesh := apitest.StartInMemory(t, 4)
+				epoch := mesh.Publish(map[string][]byte{"file": []byte("data")})
+				isolateServers(mesh.Servers...)
+				setFaults(mesh.Servers[test.answeringCount:], pauseRequest)
+				var warningCount atomic.Int32
+				reader := openReader(t, mesh, client.Options{OnUnconfirmed: func(client.Epoch) { warningCount.Add(1) }})
+				ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+				defer cancel()
+				if _, err := reader.Read(ctx, test.reference, client.ReadOptions{Epoch: test.epoch * epoch}, io.Discard); err != nil || warningCount.Load() != 1 {
+					t.Errorf("Read: err=%v, warningCount=%d; expected no error and 1 warning", err, warningCount.Load())
+				}
+			})
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -267,24 +268,26 @@ func TestRunningPublishRepeatsAnExpiredPublication(t *testing.T) {
 // The proof of a publication has the same size for any number of files, so a slow link cannot fail a certified save.
 func TestSlowVerificationFailsACertifiedSave(t *testing.T) {
 	t.Parallel()
-	var requestCount, certifiedQueryBytes atomic.Int64
-	mesh, _, publisher := startContendedMesh(t, nil, func(mesh *apitest.Mesh) { certifiedQueryBytes.Store(mesh.QueryBytes.Load()) })
-	for _, server := range mesh.Servers {
-		interceptRoute(server, protocol.QueryRoute, func(_ http.ResponseWriter, _ *http.Request, serveNext func()) {
-			if certifiedQueryBytes.Load() != 0 {
-				requestCount.Add(1)
-			}
-			serveNext()
-		})
-	}
-	var files []client.SourceFile
-	for index := range 2000 {
-		files = append(files, newSourceFile(fmt.Sprint("table/", index), storedText))
-	}
-	_, err := publisher.Publish(t.Context(), files, client.PublishOptions{})
-	if answerBytes := mesh.QueryBytes.Load() - certifiedQueryBytes.Load(); err != nil || answerBytes > 16<<10 || requestCount.Load() > 0 {
-		t.Errorf("Publish = %v with answerBytes=%d and largeQueryCount=%d after the certificate, expected at most 16 KiB and 0", err, answerBytes, requestCount.Load())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount, certifiedQueryBytes atomic.Int64
+		mesh, _, publisher := startContendedMesh(t, nil, func(mesh *apitest.Mesh) { certifiedQueryBytes.Store(mesh.QueryBytes.Load()) })
+		for _, server := range mesh.Servers {
+			interceptRoute(server, protocol.QueryRoute, func(_ http.ResponseWriter, _ *http.Request, serveNext func()) {
+				if certifiedQueryBytes.Load() != 0 {
+					requestCount.Add(1)
+				}
+				serveNext()
+			})
+		}
+		var files []client.SourceFile
+		for index := range 2000 {
+			files = append(files, newSourceFile(fmt.Sprint("table/", index), storedText))
+		}
+		_, err := publisher.Publish(t.Context(), files, client.PublishOptions{})
+		if answerBytes := mesh.QueryBytes.Load() - certifiedQueryBytes.Load(); err != nil || answerBytes > 16<<10 || requestCount.Load() > 0 {
+			t.Errorf("Publish = %v with answerBytes=%d and largeQueryCount=%d after the certificate, expected at most 16 KiB and 0", err, answerBytes, requestCount.Load())
+		}
+	})
 }
 
 func TestChangesOfAnEarlierFormatNameTheUpgrade(t *testing.T) {

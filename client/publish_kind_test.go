@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -64,24 +65,26 @@ func TestExcludedPathUnderANewFileIsAConflictOfThePlan(t *testing.T) {
 
 func TestBlockListExcusesASpotCheckOnlyOfContentInTheArchive(t *testing.T) {
 	t.Parallel()
-	mesh, _, publisher := startWritableMesh(t, certifyChange)
-	for _, server := range mesh.Servers {
-		serveWritable := server.GetFault()
-		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if apitest.IsObjectRequest(request) {
-				writer.WriteHeader(http.StatusUnavailableForLegalReasons)
-				return
-			}
-			serveWritable(writer, request, honest)
-		})
-	}
-	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("renamed", storedText)}, client.PublishOptions{}); err != nil {
-		t.Errorf("Publish of blocked content = %v", err)
-	}
-	publisher.Timeout = time.Second
-	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("new", "new")}, client.PublishOptions{}); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("Publish of new content that no holder returns = %v, expected ErrUnavailable", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh, _, publisher := startWritableMesh(t, certifyChange)
+		for _, server := range mesh.Servers {
+			serveWritable := server.GetFault()
+			server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if apitest.IsObjectRequest(request) {
+					writer.WriteHeader(http.StatusUnavailableForLegalReasons)
+					return
+				}
+				serveWritable(writer, request, honest)
+			})
+		}
+		if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("renamed", storedText)}, client.PublishOptions{}); err != nil {
+			t.Errorf("Publish of blocked content = %v", err)
+		}
+		publisher.Timeout = time.Second
+		if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("new", "new")}, client.PublishOptions{}); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("Publish of new content that no holder returns = %v, expected ErrUnavailable", err)
+		}
+	})
 }
 
 func TestUpdateIsNotSubmittedIfTheDirectoryChangedDuringItsUpload(t *testing.T) {

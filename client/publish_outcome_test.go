@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -64,28 +65,30 @@ func TestPublishSucceedsOnceIfItsVersionEndsBeforeItIsSeen(t *testing.T) {
 
 func TestLatePollDoesNotRepeatARetiredPublication(t *testing.T) {
 	t.Parallel()
-	retired := make(chan struct{})
-	mesh, _, publisher := startContendedMesh(t, nil, func(mesh *apitest.Mesh) {
-		mesh.Source.Retire("withdrawn", "table")
-		close(retired)
-	})
-	// No poll is complete before the retirement, or before its timeout if the client submits only afterwards.
-	for _, server := range mesh.Servers[2:] {
-		honestFault := server.GetFault()
-		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if isEpochPoll(request) {
-				select {
-				case <-retired:
-				case <-time.After(2 * time.Second):
-				}
-			}
-			honestFault(writer, request, honest)
+	synctest.Test(t, func(t *testing.T) {
+		retired := make(chan struct{})
+		mesh, _, publisher := startContendedMesh(t, nil, func(mesh *apitest.Mesh) {
+			mesh.Source.Retire("withdrawn", "table")
+			close(retired)
 		})
-	}
-	_, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{})
-	if actual := mesh.Source.Current().Header.Epoch; err != nil || actual != 3 {
-		t.Errorf("Publish = %v with epoch=%d, expected one publication and its retirement in epoch 3", err, actual)
-	}
+		// No poll is complete before the retirement, or before its timeout if the client submits only afterwards.
+		for _, server := range mesh.Servers[2:] {
+			honestFault := server.GetFault()
+			server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if isEpochPoll(request) {
+					select {
+					case <-retired:
+					case <-time.After(2 * time.Second):
+					}
+				}
+				honestFault(writer, request, honest)
+			})
+		}
+		_, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("table", storedText)}, client.PublishOptions{})
+		if actual := mesh.Source.Current().Header.Epoch; err != nil || actual != 3 {
+			t.Errorf("Publish = %v with epoch=%d, expected one publication and its retirement in epoch 3", err, actual)
+		}
+	})
 }
 
 func TestPublishReportsAConflictUnlessOneEpochEqualsTheSource(t *testing.T) {
@@ -237,25 +240,27 @@ func TestRetireOfADeletedPathIgnoresAnEarlierRetirement(t *testing.T) {
 
 func TestPublishThroughAnIsolatedServerConfirmsNoEpochForReads(t *testing.T) {
 	t.Parallel()
-	mesh, reader, publisher := startWritableMesh(t, certifyChange)
-	mesh.Servers[0].CutOff()
-	mesh.Servers[0].IsIsolated.Store(true)
-	mesh.Source.Retire("withdrawn", "directory/file")
-	for _, server := range mesh.Servers[1:] {
-		server.SetFault(pauseRequest)
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	file := newSourceFile("directory/file", "other bytes")
-	file.Open = func() (io.ReadCloser, error) { // The plan has the answer of the isolated server.
-		cancel()
-		return nil, context.Canceled
-	}
-	if _, err := publisher.Publish(ctx, []client.SourceFile{file}, client.PublishOptions{Replace: true}); err == nil {
-		t.Fatal("Publish succeeded without a current server")
-	}
-	if reader.HasConfirmedCache() {
-		t.Error("the answer of an isolated server lets reads use the cache")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh, reader, publisher := startWritableMesh(t, certifyChange)
+		mesh.Servers[0].CutOff()
+		mesh.Servers[0].IsIsolated.Store(true)
+		mesh.Source.Retire("withdrawn", "directory/file")
+		for _, server := range mesh.Servers[1:] {
+			server.SetFault(pauseRequest)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		file := newSourceFile("directory/file", "other bytes")
+		file.Open = func() (io.ReadCloser, error) { // The plan has the answer of the isolated server.
+			cancel()
+			return nil, context.Canceled
+		}
+		if _, err := publisher.Publish(ctx, []client.SourceFile{file}, client.PublishOptions{Replace: true}); err == nil {
+			t.Fatal("Publish succeeded without a current server")
+		}
+		if reader.HasConfirmedCache() {
+			t.Error("the answer of an isolated server lets reads use the cache")
+		}
+	})
 }
 
 func TestDryRunRefusesPurgedBytes(t *testing.T) {
@@ -276,28 +281,30 @@ func TestDryRunRefusesPurgedBytes(t *testing.T) {
 
 func TestOneHolderCannotVetoAllowPurged(t *testing.T) {
 	t.Parallel()
-	mesh, _, publisher := startWritableMesh(t, certifyChange)
-	mesh.Source.Retire("withdrawn", "directory/file")
-	mesh.Source.Purge("directory/file", 1)
-	// A save needs 3 of the 4 holders, and no third receipt precedes the false answer by much.
-	answered, markAnswered := context.WithCancel(t.Context())
-	defer markAnswered()
-	for index, server := range mesh.Servers {
-		serveWritable := server.GetFault()
-		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if request.URL.Path == protocol.UploadRoute && index == 0 {
-				_, _ = writer.Write(signing.Encode(protocol.UploadResult{Purged: []uint32{0}}))
-				time.AfterFunc(300*time.Millisecond, markAnswered)
-				return
-			} else if request.URL.Path == protocol.UploadRoute {
-				<-answered.Done()
-			}
-			serveWritable(writer, request, honest)
-		})
-	}
-	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("copy", storedText)}, client.PublishOptions{AllowPurged: true}); err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh, _, publisher := startWritableMesh(t, certifyChange)
+		mesh.Source.Retire("withdrawn", "directory/file")
+		mesh.Source.Purge("directory/file", 1)
+		// A save needs 3 of the 4 holders, and no third receipt precedes the false answer by much.
+		answered, markAnswered := context.WithCancel(t.Context())
+		defer markAnswered()
+		for index, server := range mesh.Servers {
+			serveWritable := server.GetFault()
+			server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if request.URL.Path == protocol.UploadRoute && index == 0 {
+					_, _ = writer.Write(signing.Encode(protocol.UploadResult{Purged: []uint32{0}}))
+					time.AfterFunc(300*time.Millisecond, markAnswered)
+					return
+				} else if request.URL.Path == protocol.UploadRoute {
+					<-answered.Done()
+				}
+				serveWritable(writer, request, honest)
+			})
+		}
+		if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("copy", storedText)}, client.PublishOptions{AllowPurged: true}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func isEpochPoll(request *http.Request) bool {
@@ -308,12 +315,14 @@ func isEpochPoll(request *http.Request) bool {
 
 func TestAllowPurgedCoversAPurgeDuringTheUpload(t *testing.T) {
 	t.Parallel()
-	mesh, _, publisher := startContendedMesh(t, func(mesh *apitest.Mesh) { mesh.Source.Purge("directory/file", 1) }, nil)
-	mesh.Source.Retire("withdrawn", "directory/file")
-	publisher.Timeout = 15 * time.Second
-	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("copy", storedText)}, client.PublishOptions{AllowPurged: true}); err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh, _, publisher := startContendedMesh(t, func(mesh *apitest.Mesh) { mesh.Source.Purge("directory/file", 1) }, nil)
+		mesh.Source.Retire("withdrawn", "directory/file")
+		publisher.Timeout = 15 * time.Second
+		if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("copy", storedText)}, client.PublishOptions{AllowPurged: true}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestResultOmitsChangesThatAnotherPublisherMade(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -175,34 +176,36 @@ func TestStagedChangeOutlastsTheCommitsOfOthers(t *testing.T) {
 	for name, endsOtherStage := range map[string]bool{"a commit": true, "an empty epoch": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			mesh, _, publisher := startWritableMesh(t, certifyChange)
-			mesh.Source.Stage("own", changesettest.Add("own", nil))
-			otherChanges := []changeset.Change{mesh.Source.SignStageChange(mesh.Source.Stage("other", changesettest.Add("other", nil)))}
-			if !endsOtherStage {
-				otherChanges = nil
-			}
-			stages, err := publisher.ListStages(t.Context())
-			require.NoError(t, err)
-			firstBaseEpoch := mesh.Source.Current().Header.Epoch
-			advanceEpoch := sync.OnceFunc(func() { mesh.Source.Advance(otherChanges...) })
-			// The servers decide only a change with a later base epoch, which the client signs after its timeout.
-			for _, server := range mesh.Servers {
-				interceptRoute(server, protocol.ChangesRoute, func(writer http.ResponseWriter, request *http.Request, serveNext func()) {
-					body, _ := io.ReadAll(request.Body)
-					if change, err := signing.Decode[changeset.Change](body); err == nil && *change.Files.BaseEpoch > firstBaseEpoch {
-						request.Body = io.NopCloser(bytes.NewReader(body))
-						serveNext()
-						return
-					}
-					advanceEpoch()
-					writer.WriteHeader(http.StatusServiceUnavailable)
-				})
-			}
-			publisher.Timeout = 5 * time.Second
-			err = publisher.DiscardStage(t.Context(), client.Stage{Name: "own"})
-			if (err == nil) != endsOtherStage || len(stages) != 2 {
-				t.Errorf("endsOtherStage=%t: DiscardStage = %v with stageCount=%d", endsOtherStage, err, len(stages))
-			}
+			synctest.Test(t, func(t *testing.T) {
+				mesh, _, publisher := startWritableMesh(t, certifyChange)
+				mesh.Source.Stage("own", changesettest.Add("own", nil))
+				otherChanges := []changeset.Change{mesh.Source.SignStageChange(mesh.Source.Stage("other", changesettest.Add("other", nil)))}
+				if !endsOtherStage {
+					otherChanges = nil
+				}
+				stages, err := publisher.ListStages(t.Context())
+				require.NoError(t, err)
+				firstBaseEpoch := mesh.Source.Current().Header.Epoch
+				advanceEpoch := sync.OnceFunc(func() { mesh.Source.Advance(otherChanges...) })
+				// The servers decide only a change with a later base epoch, which the client signs after its timeout.
+				for _, server := range mesh.Servers {
+					interceptRoute(server, protocol.ChangesRoute, func(writer http.ResponseWriter, request *http.Request, serveNext func()) {
+						body, _ := io.ReadAll(request.Body)
+						if change, err := signing.Decode[changeset.Change](body); err == nil && *change.Files.BaseEpoch > firstBaseEpoch {
+							request.Body = io.NopCloser(bytes.NewReader(body))
+							serveNext()
+							return
+						}
+						advanceEpoch()
+						writer.WriteHeader(http.StatusServiceUnavailable)
+					})
+				}
+				publisher.Timeout = 5 * time.Second
+				err = publisher.DiscardStage(t.Context(), client.Stage{Name: "own"})
+				if (err == nil) != endsOtherStage || len(stages) != 2 {
+					t.Errorf("endsOtherStage=%t: DiscardStage = %v with stageCount=%d", endsOtherStage, err, len(stages))
+				}
+			})
 		})
 	}
 }

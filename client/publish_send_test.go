@@ -30,25 +30,27 @@ func generateLargeChange() (files []client.SourceFile) {
 }
 
 func TestLargeChangeLeavesAServerThatHangs(t *testing.T) {
-	mesh, _, publisher := startWritableMesh(t, certifyChange)
-	var hungURL atomic.Pointer[string]
-	for _, server := range mesh.Servers {
-		serveWritable := server.GetFault()
-		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			if request.URL.Path == protocol.ChangesRoute {
-				hungURL.CompareAndSwap(nil, &server.URL)
-			}
-			if hungURL.Load() == &server.URL {
-				pauseRequest(writer, request, honest)
-				return
-			}
-			serveWritable(writer, request, honest)
-		})
-	}
-	publisher.Timeout = 29 * time.Second // Below the timeout of one request.
-	if _, err := publisher.Publish(t.Context(), generateLargeChange(), client.PublishOptions{}); err != nil {
-		t.Error(err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh, _, publisher := startWritableMesh(t, certifyChange)
+		var hungURL atomic.Pointer[string]
+		for _, server := range mesh.Servers {
+			serveWritable := server.GetFault()
+			server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				if request.URL.Path == protocol.ChangesRoute {
+					hungURL.CompareAndSwap(nil, &server.URL)
+				}
+				if hungURL.Load() == &server.URL {
+					pauseRequest(writer, request, honest)
+					return
+				}
+				serveWritable(writer, request, honest)
+			})
+		}
+		publisher.Timeout = 29 * time.Second // Below the timeout of one request.
+		if _, err := publisher.Publish(t.Context(), generateLargeChange(), client.PublishOptions{}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // slowChangeConnection delays each write of a change.
@@ -110,14 +112,16 @@ func TestUnchangedFileIsUploadedUnlessTwoOperatorsHaveIt(t *testing.T) {
 
 func TestUnchangedFileFailsIfNoHolderConfirmsOrTakesIt(t *testing.T) {
 	t.Parallel()
-	mesh, _, publisher := startWritableMesh(t, certifyChange)
-	for _, server := range mesh.Servers {
-		server.SetFault(nil) // The honest servers of apitest have no route for uploads.
-	}
-	publisher.Timeout = time.Second
-	if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("directory/file", storedText)}, client.PublishOptions{}); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("Publish = %v, expected ErrUnavailable", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh, _, publisher := startWritableMesh(t, certifyChange)
+		for _, server := range mesh.Servers {
+			server.SetFault(nil) // The honest servers of apitest have no route for uploads.
+		}
+		publisher.Timeout = time.Second
+		if _, err := publisher.Publish(t.Context(), []client.SourceFile{newSourceFile("directory/file", storedText)}, client.PublishOptions{}); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("Publish = %v, expected ErrUnavailable", err)
+		}
+	})
 }
 
 func TestFailedSourceCheckPublishesNothing(t *testing.T) {

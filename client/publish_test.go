@@ -29,7 +29,7 @@ func newSourceFile(path, text string) client.SourceFile {
 // startWritableMesh returns a mesh with the file "directory/file", whose servers sign a receipt
 // for every upload and pass each change to answerChange, one at a time.
 func startWritableMesh(t *testing.T, answerChange func(mesh *apitest.Mesh, serverIndex int, change changeset.Change) protocol.ChangeResult) (*apitest.Mesh, *client.Client, *client.Publisher) {
-	return makeMeshWritable(t, apitest.Start(t, 4), answerChange)
+	return makeMeshWritable(t, startMesh(t, 4), answerChange)
 }
 
 func makeMeshWritable(t *testing.T, mesh *apitest.Mesh, answerChange func(*apitest.Mesh, int, changeset.Change) protocol.ChangeResult) (*apitest.Mesh, *client.Client, *client.Publisher) {

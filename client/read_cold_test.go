@@ -21,23 +21,25 @@ import (
 
 func TestColdReadOnASlowLinkDoesNotHedgeEachSegment(t *testing.T) {
 	t.Parallel()
-	const segmentCount, latency = 8, 600 * time.Millisecond
-	mesh, data := apitest.Start(t, 7), generateBytes(segmentCount<<20)
-	mesh.Publish(map[string][]byte{"large": data})
-	var requestCount atomic.Int64
-	setFaults(mesh.Servers, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if apitest.IsObjectRequest(request) {
-			requestCount.Add(1)
-		}
-		if wakeup.Sleep(request.Context(), latency) == nil {
-			honest.ServeHTTP(writer, request)
+	synctest.Test(t, func(t *testing.T) {
+		const segmentCount, latency = 8, 600 * time.Millisecond
+		mesh, data := apitest.StartInMemory(t, 7), generateBytes(segmentCount<<20)
+		mesh.Publish(map[string][]byte{"large": data})
+		var requestCount atomic.Int64
+		setFaults(mesh.Servers, func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if apitest.IsObjectRequest(request) {
+				requestCount.Add(1)
+			}
+			if wakeup.Sleep(request.Context(), latency) == nil {
+				honest.ServeHTTP(writer, request)
+			}
+		})
+		checkRead(t, openReader(t, mesh, client.Options{}), "large", data)
+		// A busy machine may delay each segment enough for one hedge.
+		if actual := requestCount.Load(); actual > 2*segmentCount {
+			t.Errorf("requestCount=%d for segmentCount=%d, expected at most %d", actual, segmentCount, 2*segmentCount)
 		}
 	})
-	checkRead(t, openReader(t, mesh, client.Options{}), "large", data)
-	// A busy machine may delay each segment enough for one hedge.
-	if actual := requestCount.Load(); actual > 2*segmentCount {
-		t.Errorf("requestCount=%d for segmentCount=%d, expected at most %d", actual, segmentCount, 2*segmentCount)
-	}
 }
 
 func TestBacklogOfColdReadsSendsABoundedNumberOfLookups(t *testing.T) {

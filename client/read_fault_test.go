@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -102,11 +103,13 @@ func TestFaultyFirstServerChangesNoResult(t *testing.T) {
 	runCase := func(name string, breakServer func(*apitest.Server)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			mesh := apitest.Start(t, 4)
-			mesh.Publish(map[string][]byte{"old": []byte("old")})
-			breakServer(mesh.Servers[0])
-			mesh.Publish(map[string][]byte{"added": []byte("new")})
-			checkResults(t, mesh)
+			synctest.Test(t, func(t *testing.T) {
+				mesh := apitest.StartInMemory(t, 4)
+				mesh.Publish(map[string][]byte{"old": []byte("old")})
+				breakServer(mesh.Servers[0])
+				mesh.Publish(map[string][]byte{"added": []byte("new")})
+				checkResults(t, mesh)
+			})
 		})
 	}
 	runCase("dead", (*apitest.Server).Kill)
@@ -164,34 +167,36 @@ func TestReadsContinueWithoutQuorum(t *testing.T) {
 }
 
 func TestSlowMeshDoesNotMultiplyLookups(t *testing.T) {
-	mesh := apitest.Start(t, 8)
-	mesh.Publish(map[string][]byte{"file": {1}})
-	reader := openReader(t, mesh, client.Options{})
-	for range 5 {
-		if _, err := reader.Resolve(t.Context(), "file", 0); err != nil {
-			t.Fatal(err)
-		}
-	}
-	var requestCount atomic.Int64
-	for _, server := range mesh.Servers {
-		server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-			requestCount.Add(1)
-			time.Sleep(200 * time.Millisecond)
-			honest.ServeHTTP(writer, request)
-		})
-	}
-	const lookupCount = 60
-	var lookups sync.WaitGroup
-	for range lookupCount {
-		lookups.Go(func() {
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 8)
+		mesh.Publish(map[string][]byte{"file": {1}})
+		reader := openReader(t, mesh, client.Options{})
+		for range 5 {
 			if _, err := reader.Resolve(t.Context(), "file", 0); err != nil {
-				t.Error(err)
+				t.Fatal(err)
 			}
-		})
-	}
-	lookups.Wait()
-	// Without a budget each lookup reaches about six servers.
-	if actual := requestCount.Load(); actual > 3*lookupCount {
-		t.Errorf("requestCount=%d for %d lookups, expected at most 3 for each", actual, lookupCount)
-	}
+		}
+		var requestCount atomic.Int64
+		for _, server := range mesh.Servers {
+			server.SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+				requestCount.Add(1)
+				time.Sleep(200 * time.Millisecond)
+				honest.ServeHTTP(writer, request)
+			})
+		}
+		const lookupCount = 60
+		var lookups sync.WaitGroup
+		for range lookupCount {
+			lookups.Go(func() {
+				if _, err := reader.Resolve(t.Context(), "file", 0); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		lookups.Wait()
+		// Without a budget each lookup reaches about six servers.
+		if actual := requestCount.Load(); actual > 3*lookupCount {
+			t.Errorf("requestCount=%d for %d lookups, expected at most 3 for each", actual, lookupCount)
+		}
+	})
 }

@@ -19,6 +19,15 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
+// startMesh returns a mesh on loopback, or in memory if t runs under testing/synctest, whose clock starts in the year 2000.
+// That clock would not advance while a goroutine waits for a socket.
+func startMesh(t testing.TB, serverCount int) *apitest.Mesh {
+	if time.Now().Year() == 2000 {
+		return apitest.StartInMemory(t, serverCount)
+	}
+	return apitest.Start(t, serverCount)
+}
+
 func openReader(t testing.TB, mesh *apitest.Mesh, options client.Options) *client.Client {
 	t.Helper()
 	if mesh.Network != nil && options.DialContext == nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -28,7 +29,7 @@ func abortRequest(http.ResponseWriter, *http.Request, http.Handler) { panic(http
 // startOutage returns a warm client that has received many responses with status 503, and no other,
 // from a mesh whose servers still answer so. requestCount counts their later requests, except probes.
 func startOutage(t *testing.T) (mesh *apitest.Mesh, reader *client.Client, requestCount *atomic.Int64) {
-	mesh, requestCount = apitest.Start(t, 7), new(atomic.Int64)
+	mesh, requestCount = startMesh(t, 7), new(atomic.Int64)
 	mesh.Publish(map[string][]byte{"file": []byte("data")})
 	reader = openReader(t, mesh, client.Options{})
 	warmUp(t, mesh, reader, "file")
@@ -49,19 +50,21 @@ func startOutage(t *testing.T) (mesh *apitest.Mesh, reader *client.Client, reque
 }
 
 func TestReadsWaitForStartingServersWithoutRequests(t *testing.T) {
-	// Not parallel: the mock servers share the process with other tests, and must answer within a timeout.
-	const readCount = 200
-	mesh, reader, requestCount := startOutage(t)
-	var reads sync.WaitGroup
-	for range readCount {
-		reads.Go(func() { checkReadBeforeStallTimeout(t, reader, "file", []byte("data")) })
-	}
-	time.Sleep(time.Second)
-	if actual := requestCount.Load(); actual != 0 {
-		t.Errorf("readCount=%d reads sent requestCount=%d to starting servers, expected 0", readCount, actual)
-	}
-	setFaults(mesh.Servers, nil)
-	reads.Wait()
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 200
+		mesh, reader, requestCount := startOutage(t)
+		var reads sync.WaitGroup
+		for range readCount {
+			reads.Go(func() { checkReadBeforeStallTimeout(t, reader, "file", []byte("data")) })
+		}
+		time.Sleep(time.Second)
+		if actual := requestCount.Load(); actual != 0 {
+			t.Errorf("readCount=%d reads sent requestCount=%d to starting servers, expected 0", readCount, actual)
+		}
+		setFaults(mesh.Servers, nil)
+		reads.Wait()
+	})
 }
 
 func TestReadInAnOutageFailsOnlyWhileNoServerResponds(t *testing.T) {
@@ -80,35 +83,39 @@ func TestReadInAnOutageFailsOnlyWhileNoServerResponds(t *testing.T) {
 
 func TestSilentServerDoesNotProlongAnOutage(t *testing.T) {
 	t.Parallel()
-	mesh, reader, _ := startOutage(t)
-	setFaults(mesh.Servers, abortRequest)
-	mesh.Servers[0].SetFault(pauseRequest)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if _, err := reader.Read(ctx, "file", client.ReadOptions{}, io.Discard); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("Read: err=%v, expected context.DeadlineExceeded", err)
-	}
-	mesh.Servers[3].SetFault(nil)
-	checkReadBeforeStallTimeout(t, reader, "file", []byte("data"))
+	synctest.Test(t, func(t *testing.T) {
+		mesh, reader, _ := startOutage(t)
+		setFaults(mesh.Servers, abortRequest)
+		mesh.Servers[0].SetFault(pauseRequest)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := reader.Read(ctx, "file", client.ReadOptions{}, io.Discard); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("Read: err=%v, expected context.DeadlineExceeded", err)
+		}
+		mesh.Servers[3].SetFault(nil)
+		checkReadBeforeStallTimeout(t, reader, "file", []byte("data"))
+	})
 }
 
 func TestEmptyHolderMapDoesNotCauseALookupForEachRead(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 3)
-	mesh.Publish(map[string][]byte{"file": []byte("data")})
-	reader := openReader(t, mesh, client.Options{})
-	reader.DisableReadHedging()
-	warmUp(t, mesh, reader, "file")
-	mesh.SetStatuses(func(status *audit.ServerStatus) { status.State = audit.Unverified })
-	reader.RefreshHolderMap(t.Context())
-	reader.RefreshHolderMap(t.Context())
-	const readCount = 50
-	before := mesh.QueryCount.Load()
-	for range readCount {
-		checkRead(t, reader, "file", []byte("data"))
-	}
-	// A hedge of a refresh may arrive late.
-	if actual := mesh.QueryCount.Load() - before; actual > 4 {
-		t.Errorf("readCount=%d reads sent queryCount=%d, expected at most 4", readCount, actual)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 3)
+		mesh.Publish(map[string][]byte{"file": []byte("data")})
+		reader := openReader(t, mesh, client.Options{})
+		reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+		warmUp(t, mesh, reader, "file")
+		mesh.SetStatuses(func(status *audit.ServerStatus) { status.State = audit.Unverified })
+		reader.RefreshHolderMap(t.Context())
+		reader.RefreshHolderMap(t.Context())
+		const readCount = 50
+		before := mesh.QueryCount.Load()
+		for range readCount {
+			checkRead(t, reader, "file", []byte("data"))
+		}
+		// A hedge of a refresh may arrive late.
+		if actual := mesh.QueryCount.Load() - before; actual > 4 {
+			t.Errorf("readCount=%d reads sent queryCount=%d, expected at most 4", readCount, actual)
+		}
+	})
 }

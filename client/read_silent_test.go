@@ -58,30 +58,34 @@ func limitClaims(mesh *apitest.Mesh, claimantCount int) {
 
 func TestReadLeavesAHolderMapWithOnlyPausedHolders(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 5)
-	mesh.Publish(map[string][]byte{"file": []byte("data")})
-	limitClaims(mesh, 2)
-	reader := openReader(t, mesh, client.Options{})
-	warmUp(t, mesh, reader, "file")
-	mesh.Servers[0].SetFault(pauseRequest)
-	mesh.Servers[1].SetFault(pauseRequest)
-	checkReadBeforeStallTimeout(t, reader, "file", []byte("data"))
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 5)
+		mesh.Publish(map[string][]byte{"file": []byte("data")})
+		limitClaims(mesh, 2)
+		reader := openReader(t, mesh, client.Options{})
+		warmUp(t, mesh, reader, "file")
+		mesh.Servers[0].SetFault(pauseRequest)
+		mesh.Servers[1].SetFault(pauseRequest)
+		checkReadBeforeStallTimeout(t, reader, "file", []byte("data"))
+	})
 }
 
 func TestRetiredFileIsReportedWhileAHolderIsPaused(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 5)
-	mesh.Publish(map[string][]byte{"file": []byte("old")})
-	reader := openReader(t, mesh, client.Options{})
-	file, err := reader.Resolve(t.Context(), "file", 0)
-	require.NoError(t, err)
-	mesh.Source.Retire("withdrawn", "file")
-	mesh.Servers[0].SetFault(pauseRequest)
-	ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
-	defer cancel()
-	if _, err := reader.ReadFile(ctx, file, client.ReadOptions{}, io.Discard); !errors.Is(err, client.ErrRetired) {
-		t.Errorf("ReadFile: err=%v, expected ErrRetired", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 5)
+		mesh.Publish(map[string][]byte{"file": []byte("old")})
+		reader := openReader(t, mesh, client.Options{})
+		file, err := reader.Resolve(t.Context(), "file", 0)
+		require.NoError(t, err)
+		mesh.Source.Retire("withdrawn", "file")
+		mesh.Servers[0].SetFault(pauseRequest)
+		ctx, cancel := context.WithTimeout(t.Context(), stallTimeout)
+		defer cancel()
+		if _, err := reader.ReadFile(ctx, file, client.ReadOptions{}, io.Discard); !errors.Is(err, client.ErrRetired) {
+			t.Errorf("ReadFile: err=%v, expected ErrRetired", err)
+		}
+	})
 }
 
 func TestReadsInALargeMesh(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
@@ -65,26 +66,28 @@ func TestReadSelectsRange(t *testing.T) {
 }
 
 func TestColdReadTakesOneQueryAndWarmReadNone(t *testing.T) {
-	mesh := apitest.Start(t, 1)
-	mesh.Publish(generateFiles("tree", 1000))
-	reader := openReader(t, mesh, client.Options{})
-	reader.DisableReadHedging()
-	const path = "tree/005/file-00500"
-	checkRead(t, reader, path, []byte(path))
-	if actual := mesh.QueryCount.Load(); actual != 1 {
-		t.Errorf("cold read: queryCount=%d, expected 1", actual)
-	}
-	warmUp(t, mesh, reader, path)
-	epoch, before := reader.Epoch().Number, mesh.QueryCount.Load()
-	mesh.Publish(map[string][]byte{"unrelated": {1}})
-	checkRead(t, reader, path, []byte(path))
-	if actual := mesh.QueryCount.Load() - before; actual != 0 {
-		t.Errorf("warm read: queryCount=%d, expected 0", actual)
-	}
-	checkRead(t, reader, "tree/000/file-00000", []byte("tree/000/file-00000"))
-	if actual := reader.Epoch().Number; actual != epoch {
-		t.Errorf("a miss on an unchanged path moved the client to epoch=%d, expected no certificate after epoch=%d", actual, epoch)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 1)
+		mesh.Publish(generateFiles("tree", 1000))
+		reader := openReader(t, mesh, client.Options{})
+		reader.DisableReadHedgingWithDialer(mesh.Network.DialContext)
+		const path = "tree/005/file-00500"
+		checkRead(t, reader, path, []byte(path))
+		if actual := mesh.QueryCount.Load(); actual != 1 {
+			t.Errorf("cold read: queryCount=%d, expected 1", actual)
+		}
+		warmUp(t, mesh, reader, path)
+		epoch, before := reader.Epoch().Number, mesh.QueryCount.Load()
+		mesh.Publish(map[string][]byte{"unrelated": {1}})
+		checkRead(t, reader, path, []byte(path))
+		if actual := mesh.QueryCount.Load() - before; actual != 0 {
+			t.Errorf("warm read: queryCount=%d, expected 0", actual)
+		}
+		checkRead(t, reader, "tree/000/file-00000", []byte("tree/000/file-00000"))
+		if actual := reader.Epoch().Number; actual != epoch {
+			t.Errorf("a miss on an unchanged path moved the client to epoch=%d, expected no certificate after epoch=%d", actual, epoch)
+		}
+	})
 }
 
 func TestWarmReadFollowsPublishReplaceAndRetire(t *testing.T) {

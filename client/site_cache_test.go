@@ -45,7 +45,7 @@ func newCache(t *testing.T, reader *client.Client, directory string) *client.Cac
 }
 
 func startSite(t *testing.T, directory string) *testSite {
-	return startSiteOfMesh(t, apitest.Start(t, 2), directory)
+	return startSiteOfMesh(t, startMesh(t, 2), directory)
 }
 
 func startSiteOfMesh(t *testing.T, mesh *apitest.Mesh, directory string) *testSite {
@@ -185,95 +185,105 @@ func TestFaultySiteCacheCostsOnlyTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startSite(t, "")
-			s.setFault(test.fault)
-			if s.checkReads(s.openJob(test.isReported)); (s.errorCount.Load() > 0) != test.isReported {
-				t.Errorf("errorCount=%d, expected isReported=%t", s.errorCount.Load(), test.isReported)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				s := startSite(t, "")
+				s.setFault(test.fault)
+				if s.checkReads(s.openJob(test.isReported)); (s.errorCount.Load() > 0) != test.isReported {
+					t.Errorf("errorCount=%d, expected isReported=%t", s.errorCount.Load(), test.isReported)
+				}
+			})
 		})
 	}
 }
 
 func TestJobWaitsForARestartOfTheSiteCache(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, "")
-	job := s.openJob(false)
-	s.checkRange(job, "large", 0, 10)
-	s.setFault(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
-	time.AfterFunc(300*time.Millisecond, func() { s.fault.Store(nil) })
-	s.checkReads(job)
+	synctest.Test(t, func(t *testing.T) {
+		s := startSite(t, "")
+		job := s.openJob(false)
+		s.checkRange(job, "large", 0, 10)
+		s.setFault(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
+		time.AfterFunc(300*time.Millisecond, func() { s.fault.Store(nil) })
+		s.checkReads(job)
+	})
 }
 
 func TestStaleSiteCacheHidesNoChange(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, "")
-	s.checkRange(s.openJob(false), "medium", 0, 10)
-	s.Servers[1].CutOff()
-	s.Servers[1].IsIsolated.Store(true)
-	s.Servers[1].Kill() // Only the site cache still gives its answers.
-	s.setFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if request.URL.Path == sitecache.QueryRoute {
-			request.URL.Path, honest = protocol.QueryRoute, s.Servers[1].Handler
-		}
-		honest.ServeHTTP(writer, request)
+	synctest.Test(t, func(t *testing.T) {
+		s := startSite(t, "")
+		s.checkRange(s.openJob(false), "medium", 0, 10)
+		s.Servers[1].CutOff()
+		s.Servers[1].IsIsolated.Store(true)
+		s.Servers[1].Kill() // Only the site cache still gives its answers.
+		s.setFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if request.URL.Path == sitecache.QueryRoute {
+				request.URL.Path, honest = protocol.QueryRoute, s.Servers[1].Handler
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		s.Publish(map[string][]byte{"large": []byte("new")})
+		s.Source.Retire("gone", "medium")
+		checkRead(t, s.openJob(true), "large", []byte("new"))
+		_ = checkReadError(t, s.openJob(true), "medium", client.ErrRetired)
 	})
-	s.Publish(map[string][]byte{"large": []byte("new")})
-	s.Source.Retire("gone", "medium")
-	checkRead(t, s.openJob(true), "large", []byte("new"))
-	_ = checkReadError(t, s.openJob(true), "medium", client.ErrRetired)
 }
 
 func TestRetirementErasesTheCachedBytes(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	s := startSite(t, "")
-	readFile := func(path string) error {
-		snapshot, err := newCache(t, openReader(t, s.Mesh, client.Options{}), directory).OpenSnapshot(t.Context(), client.SnapshotOptions{Epoch: 1})
-		if err == nil {
-			_, err = snapshot.ReadFile(path)
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		s := startSite(t, "")
+		readFile := func(path string) error {
+			snapshot, err := newCache(t, openReader(t, s.Mesh, client.Options{}), directory).OpenSnapshot(t.Context(), client.SnapshotOptions{Epoch: 1})
+			if err == nil {
+				_, err = snapshot.ReadFile(path)
+			}
+			return err
 		}
-		return err
-	}
-	isOnDisk := func(path string) bool {
-		names, _ := filepath.Glob(filepath.Join(directory, "content-*", "blocks"))
-		image, err := os.ReadFile(names[0])
-		return err == nil && bytes.Contains(image, s.files[path][:100])
-	}
-	if err := errors.Join(readFile("medium"), readFile("large")); err != nil || !isOnDisk("medium") {
-		t.Fatalf("err=%v, or the file is not cached", err)
-	}
-	s.Source.Retire("gone", "medium")
-	require.NoError(t, readFile("large"))
-	for deadline := time.Now().Add(10 * time.Second); isOnDisk("medium"); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the retired file is still in the cache")
+		isOnDisk := func(path string) bool {
+			names, _ := filepath.Glob(filepath.Join(directory, "content-*", "blocks"))
+			image, err := os.ReadFile(names[0])
+			return err == nil && bytes.Contains(image, s.files[path][:100])
 		}
-	}
-	if err := readFile("medium"); !errors.Is(err, client.ErrRetired) || !isOnDisk("large") {
-		t.Errorf("err=%v isOtherCached=%t, expected ErrRetired and true", err, isOnDisk("large"))
-	}
+		if err := errors.Join(readFile("medium"), readFile("large")); err != nil || !isOnDisk("medium") {
+			t.Fatalf("err=%v, or the file is not cached", err)
+		}
+		s.Source.Retire("gone", "medium")
+		require.NoError(t, readFile("large"))
+		for deadline := time.Now().Add(10 * time.Second); isOnDisk("medium"); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("the retired file is still in the cache")
+			}
+		}
+		if err := readFile("medium"); !errors.Is(err, client.ErrRetired) || !isOnDisk("large") {
+			t.Errorf("err=%v isOtherCached=%t, expected ErrRetired and true", err, isOnDisk("large"))
+		}
+	})
 }
 
 func TestCachedFileIsReadDuringAnOutageAfterOneWait(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, t.TempDir())
-	file, err := openReader(t, s.Mesh, client.Options{}).Resolve(t.Context(), "medium", 0)
-	if err == nil {
-		_, err = s.cache.ReadFile(t.Context(), file, client.Range{}, io.Discard)
-	}
-	require.NoError(t, err)
-	for _, server := range s.Servers {
-		server.SetFault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) { <-request.Context().Done() })
-	}
-	// The first read finds no cached page, as after a new epoch.
-	cache, startedAt := newCache(t, openReader(t, s.Mesh, client.Options{}), s.directory), time.Now()
-	for offset := range int64(20) {
-		actual := make([]byte, 10)
-		if _, err := cache.ReadAt(t.Context(), file, actual, offset); err != nil || !bytes.Equal(actual, s.files["medium"][offset:][:10]) {
-			t.Fatalf("offset=%d: err=%v, expected the file's bytes", offset, err)
+	synctest.Test(t, func(t *testing.T) {
+		s := startSite(t, t.TempDir())
+		file, err := openReader(t, s.Mesh, client.Options{}).Resolve(t.Context(), "medium", 0)
+		if err == nil {
+			_, err = s.cache.ReadFile(t.Context(), file, client.Range{}, io.Discard)
 		}
-	}
-	if actual := time.Since(startedAt); actual > 20*time.Second {
-		t.Errorf("duration=%v, expected one wait of 2 s and not one for each read", actual)
-	}
+		require.NoError(t, err)
+		for _, server := range s.Servers {
+			server.SetFault(func(_ http.ResponseWriter, request *http.Request, _ http.Handler) { <-request.Context().Done() })
+		}
+		// The first read finds no cached page, as after a new epoch.
+		cache, startedAt := newCache(t, openReader(t, s.Mesh, client.Options{}), s.directory), time.Now()
+		for offset := range int64(20) {
+			actual := make([]byte, 10)
+			if _, err := cache.ReadAt(t.Context(), file, actual, offset); err != nil || !bytes.Equal(actual, s.files["medium"][offset:][:10]) {
+				t.Fatalf("offset=%d: err=%v, expected the file's bytes", offset, err)
+			}
+		}
+		if actual := time.Since(startedAt); actual > 20*time.Second {
+			t.Errorf("duration=%v, expected one wait of 2 s and not one for each read", actual)
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -73,33 +74,35 @@ func TestSecondRecoverySkipsAnEpochThatTheFirstHasKept(t *testing.T) {
 
 func TestCacheErasesRetiredFilesAfterARecovery(t *testing.T) {
 	t.Parallel()
-	mesh, backup, directory := apitest.Start(t, 1), apitest.Start(t, 1), t.TempDir()
-	secret, files := generateBytes(1000), map[string][]byte{"other": {1}}
-	readFile := func(path string) {
-		snapshot, err := newCache(t, openReader(t, mesh, client.Options{}), directory).OpenSnapshot(t.Context(), client.SnapshotOptions{})
-		require.NoError(t, err)
-		_, err = snapshot.ReadFile(path)
-		require.NoError(t, err)
-	}
-	backup.Publish(files)
-	mesh.Publish(files)
-	mesh.Publish(map[string][]byte{"secret": secret})
-	readFile("secret")
-	mesh.RecoverFrom(t, backup)
-	backup.Publish(map[string][]byte{"secret": secret})
-	backup.Source.Retire("consent", "secret")
-	names, err := filepath.Glob(filepath.Join(directory, "content-*", "blocks"))
-	require.NoError(t, err)
-	isOnDisk := func() bool {
-		image, err := os.ReadFile(names[0])
-		require.NoError(t, err)
-		return bytes.Contains(image, secret)
-	}
-	require.Equal(t, "isOnDisk", isOnDisk(), true)
-	readFile("other")
-	for deadline := time.Now().Add(20 * time.Second); isOnDisk(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the retired file is still in the cache")
+	synctest.Test(t, func(t *testing.T) {
+		mesh, backup, directory := apitest.StartInMemory(t, 1), apitest.StartInMemory(t, 1), t.TempDir()
+		secret, files := generateBytes(1000), map[string][]byte{"other": {1}}
+		readFile := func(path string) {
+			snapshot, err := newCache(t, openReader(t, mesh, client.Options{}), directory).OpenSnapshot(t.Context(), client.SnapshotOptions{})
+			require.NoError(t, err)
+			_, err = snapshot.ReadFile(path)
+			require.NoError(t, err)
 		}
-	}
+		backup.Publish(files)
+		mesh.Publish(files)
+		mesh.Publish(map[string][]byte{"secret": secret})
+		readFile("secret")
+		mesh.RecoverFrom(t, backup)
+		backup.Publish(map[string][]byte{"secret": secret})
+		backup.Source.Retire("consent", "secret")
+		names, err := filepath.Glob(filepath.Join(directory, "content-*", "blocks"))
+		require.NoError(t, err)
+		isOnDisk := func() bool {
+			image, err := os.ReadFile(names[0])
+			require.NoError(t, err)
+			return bytes.Contains(image, secret)
+		}
+		require.Equal(t, "isOnDisk", isOnDisk(), true)
+		readFile("other")
+		for deadline := time.Now().Add(20 * time.Second); isOnDisk(); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("the retired file is still in the cache")
+			}
+		}
+	})
 }

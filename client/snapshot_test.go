@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/fstest"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -133,49 +134,51 @@ func TestRetiredOrUnavailableSnapshotFileIsNotAbsent(t *testing.T) {
 
 func TestSnapshotReadsAheadOnlyOfASequentialReader(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 1)
-	files := generateFiles("tree", 600)
-	mesh.Publish(files)
-	paths := slices.Sorted(maps.Keys(files))
-	snapshot := openSnapshot(t, mesh, client.SnapshotOptions{})
-	var requestCount atomic.Int64
-	mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if !strings.HasPrefix(request.URL.Path, "/v1/query") {
-			requestCount.Add(1)
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 1)
+		files := generateFiles("tree", 600)
+		mesh.Publish(files)
+		paths := slices.Sorted(maps.Keys(files))
+		snapshot := openSnapshot(t, mesh, client.SnapshotOptions{})
+		var requestCount atomic.Int64
+		mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if !strings.HasPrefix(request.URL.Path, "/v1/query") {
+				requestCount.Add(1)
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		checkFile := func(path string) {
+			t.Helper()
+			if actual, err := snapshot.ReadFile(path); err != nil || !bytes.Equal(actual, files[path]) {
+				t.Fatalf("ReadFile(%q) = %q, %v", path, actual, err)
+			}
 		}
-		honest.ServeHTTP(writer, request)
+		for _, path := range paths[:100] {
+			checkFile(path)
+		}
+		// Once the read-ahead has ended, the next files need no server.
+		for previous := int64(-1); previous != requestCount.Load(); time.Sleep(500 * time.Millisecond) {
+			previous = requestCount.Load()
+		}
+		mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
+			if !strings.HasPrefix(request.URL.Path, "/v1/query") {
+				honest = http.NotFoundHandler()
+			}
+			honest.ServeHTTP(writer, request)
+		})
+		for _, path := range paths[100:200] {
+			checkFile(path)
+		}
+		mesh.Servers[0].SetFault(nil)
+		snapshot = openSnapshot(t, mesh, client.SnapshotOptions{})
+		for index := 0; index < len(paths); index += 7 {
+			checkFile(paths[index])
+		}
+		mesh.Servers[0].Kill()
+		if _, err := snapshot.ReadFile(paths[1]); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("ReadFile of a skipped file without a server: err=%v, expected ErrUnavailable", err)
+		}
 	})
-	checkFile := func(path string) {
-		t.Helper()
-		if actual, err := snapshot.ReadFile(path); err != nil || !bytes.Equal(actual, files[path]) {
-			t.Fatalf("ReadFile(%q) = %q, %v", path, actual, err)
-		}
-	}
-	for _, path := range paths[:100] {
-		checkFile(path)
-	}
-	// Once the read-ahead has ended, the next files need no server.
-	for previous := int64(-1); previous != requestCount.Load(); time.Sleep(500 * time.Millisecond) {
-		previous = requestCount.Load()
-	}
-	mesh.Servers[0].SetFault(func(writer http.ResponseWriter, request *http.Request, honest http.Handler) {
-		if !strings.HasPrefix(request.URL.Path, "/v1/query") {
-			honest = http.NotFoundHandler()
-		}
-		honest.ServeHTTP(writer, request)
-	})
-	for _, path := range paths[100:200] {
-		checkFile(path)
-	}
-	mesh.Servers[0].SetFault(nil)
-	snapshot = openSnapshot(t, mesh, client.SnapshotOptions{})
-	for index := 0; index < len(paths); index += 7 {
-		checkFile(paths[index])
-	}
-	mesh.Servers[0].Kill()
-	if _, err := snapshot.ReadFile(paths[1]); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("ReadFile of a skipped file without a server: err=%v, expected ErrUnavailable", err)
-	}
 }
 
 func TestSelectionListsOnlyItsPages(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -38,17 +39,19 @@ func runBeforeRequest(mesh *apitest.Mesh, isSelected func(*http.Request) bool, a
 
 func TestConcurrentTagOfAParentDirectoryIsAConflict(t *testing.T) {
 	t.Parallel()
-	mesh, _, publisher := startWritableMesh(t, certifyChange)
-	mesh.Publish(map[string][]byte{"set/inner/file": {1}})
-	runBeforeRequest(mesh, func(request *http.Request) bool { return request.URL.Path == protocol.ChangesRoute }, func() {
-		mesh.Publish(map[string][]byte{"set/inner/file": {2}})
-		certifyTag(mesh, "set", "v1")
+	synctest.Test(t, func(t *testing.T) {
+		mesh, _, publisher := startWritableMesh(t, certifyChange)
+		mesh.Publish(map[string][]byte{"set/inner/file": {1}})
+		runBeforeRequest(mesh, func(request *http.Request) bool { return request.URL.Path == protocol.ChangesRoute }, func() {
+			mesh.Publish(map[string][]byte{"set/inner/file": {2}})
+			certifyTag(mesh, "set", "v1")
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, err := publisher.CreateTag(ctx, "set/inner", "v1", 0); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("CreateTag: err=%v, expected ErrConflict", err)
+		}
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if _, err := publisher.CreateTag(ctx, "set/inner", "v1", 0); !errors.Is(err, client.ErrConflict) {
-		t.Errorf("CreateTag: err=%v, expected ErrConflict", err)
-	}
 }
 
 // The client verifies both tags after it has asked for the nearer one, and before it asks for the other.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client"
@@ -109,25 +110,27 @@ func TestVersionsListsOneEpochDuringARestore(t *testing.T) {
 
 func TestOneServerHidesNoDuplicate(t *testing.T) {
 	t.Parallel()
-	mesh := apitest.Start(t, 4)
-	mesh.Publish(map[string][]byte{"file": []byte(storedText), "copy": []byte(storedText)})
-	reader := openReader(t, mesh, client.Options{})
-	file := collectValues(t, reader.Versions(t.Context(), "file", false))[0].File
-	var hasLied atomic.Bool
-	for _, server := range mesh.Servers {
-		server.SetFault(apitest.RewriteBody(func(request *http.Request, body []byte) []byte {
-			if request.URL.Path == protocol.VersionsRoute && !hasLied.Swap(true) {
-				return signing.Encode([]protocol.Location{})
-			}
-			return body
-		}))
-	}
-	startTime := time.Now()
-	duplicates, err := reader.FindDuplicates(t.Context(), []client.File{file}, "")
-	// The first answer may decide only after furtherAnswerTimeout.
-	if err != nil || (len(duplicates) != 1 && time.Since(startTime) < 3*time.Second) {
-		t.Errorf("FindDuplicates = %v, %v; expected the copy", duplicates, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		mesh := apitest.StartInMemory(t, 4)
+		mesh.Publish(map[string][]byte{"file": []byte(storedText), "copy": []byte(storedText)})
+		reader := openReader(t, mesh, client.Options{})
+		file := collectValues(t, reader.Versions(t.Context(), "file", false))[0].File
+		var hasLied atomic.Bool
+		for _, server := range mesh.Servers {
+			server.SetFault(apitest.RewriteBody(func(request *http.Request, body []byte) []byte {
+				if request.URL.Path == protocol.VersionsRoute && !hasLied.Swap(true) {
+					return signing.Encode([]protocol.Location{})
+				}
+				return body
+			}))
+		}
+		startTime := time.Now()
+		duplicates, err := reader.FindDuplicates(t.Context(), []client.File{file}, "")
+		// The first answer may decide only after furtherAnswerTimeout.
+		if err != nil || (len(duplicates) != 1 && time.Since(startTime) < 3*time.Second) {
+			t.Errorf("FindDuplicates = %v, %v; expected the copy", duplicates, err)
+		}
+	})
 }
 
 func TestLocateContentsIgnoresTheOrderOfLocations(t *testing.T) {

@@ -27,6 +27,9 @@ func (m *Mesh) RecoverFrom(t testing.TB, backup *Mesh) {
 			t.Fatal(err)
 		}
 		proxy := httputil.NewSingleHostReverseProxy(target)
+		if backup.Network != nil {
+			proxy.Transport = &http.Transport{DialContext: backup.Network.DialContext, DisableKeepAlives: true}
+		}
 		proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 		server.SetFault(func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
 			proxy.ServeHTTP(writer, request)
