@@ -38,6 +38,8 @@ type fetcher struct {
 	failedAt     atomic.Pointer[time.Time]
 	// relay is the voter that supplied the last certificate.
 	relay atomic.Pointer[signing.PublicKey]
+	// lastExpiryUnixMilli is that of the last slot that has been requested.
+	lastExpiryUnixMilli atomic.Int64
 }
 
 func newFetcher(config Config, tasks *taskGroup) *fetcher {
@@ -64,14 +66,14 @@ func (f *fetcher) fetchCertificate(ctx context.Context, request certificateReque
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer calls.Wait()
 	defer cancel()
-	method, upstreams := f.selectUpstreams(f.config.Ledger.Current())
+	method, upstreams, initialCount := f.selectUpstreams(f.config.Ledger.Current(), f.recordRequest(request))
 	results, delay := make(chan result, len(upstreams)), hedgeDelay
 	if request.hasNonce() {
 		delay += nonceBatchInterval // It may wait for a batch.
 	}
 	for startedCount, finishedCount := 0, 0; finishedCount < len(upstreams); {
 		var hedgeTimer <-chan time.Time
-		if startedCount < len(upstreams) {
+		for endCount := min(max(startedCount+1, initialCount), len(upstreams)); startedCount < endCount; {
 			voter := upstreams[startedCount]
 			startedCount, hedgeTimer = startedCount+1, time.After(delay)
 			calls.Go(func() {
@@ -101,8 +103,13 @@ func (f *fetcher) fetchCertificate(ctx context.Context, request certificateReque
 	return best, err
 }
 
-// selectUpstreams returns the voters to ask, in order. While fetches fail it returns one, as many as a healthy mesh needs.
-func (f *fetcher) selectUpstreams(state *ledger.State) (method string, upstreams []signing.PublicKey) {
+// recordRequest reports whether request asks for the first slot after an idle period, so that readers wait for it.
+func (f *fetcher) recordRequest(request certificateRequest) (isAwaited bool) {
+	return !request.hasNonce() && request.ExpiryUnixMilli-f.lastExpiryUnixMilli.Swap(request.ExpiryUnixMilli) >= freshness.Lifetime.Milliseconds()
+}
+
+// selectUpstreams returns the voters to ask, in order, and the first initialCount at once. While fetches fail it returns one, as many as a healthy mesh needs.
+func (f *fetcher) selectUpstreams(state *ledger.State, isAwaited bool) (method string, upstreams []signing.PublicKey, initialCount int) {
 	self, failureCount := f.config.Key.Public(), int(f.failureCount.Load())
 	method, upstreams = MethodCollect, slices.Clone(state.Voters)
 	isVoter := slices.Contains(upstreams, self)
@@ -124,12 +131,29 @@ func (f *fetcher) selectUpstreams(state *ledger.State) (method string, upstreams
 	}
 	switch {
 	case !f.isFailing():
-		return method, upstreams[:min(len(upstreams), maxUpstreamCount)]
+		// If the whole mesh was idle, a near collector saves a long round trip. Otherwise the first one already has the certificate.
+		initialCount = 1
+		if nearIndex := findNearVoter(state, self, upstreams); isVoter && isAwaited && nearIndex > 0 {
+			upstreams[1], upstreams[nearIndex], initialCount = upstreams[nearIndex], upstreams[1], 2
+		}
+		return method, upstreams[:min(len(upstreams), maxUpstreamCount)], initialCount
 	case isVoter:
-		return method, upstreams[:1]
+		return method, upstreams[:1], 1
 	default:
-		return method, upstreams[failureCount%len(upstreams):][:1]
+		return method, upstreams[failureCount%len(upstreams):][:1], 1
 	}
+}
+
+// findNearVoter returns the index of the first of voters in the region of self, or -1.
+func findNearVoter(state *ledger.State, self signing.PublicKey, voters []signing.PublicKey) int {
+	findRegion := func(key signing.PublicKey) string {
+		if index, isMember := state.Members.FindServer(key); isMember {
+			return state.Members.Servers[index].Region
+		}
+		return ""
+	}
+	ownRegion := findRegion(self)
+	return slices.IndexFunc(voters, func(voter signing.PublicKey) bool { return findRegion(voter) == ownRegion })
 }
 
 // sortRelays puts first the last relay, then the voter of this server's operator, then those of its region.
