@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
@@ -58,13 +57,18 @@ func readTarget(ctx context.Context, c *session.Client, target target, options m
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request := lookup{target: target, epoch: options.Epoch, isRead: true}
-	if c.Freshness.StartRead(time.Now()) == renewal.Expired && c.Holders.Load() != nil {
-		if cached, err := findCachedFile(c, request); err == nil {
-			return readBesideLookup(ctx, c, request, cached, options, output)
-		}
-	}
 	if options.Epoch == 0 && options.Range == (model.Range{}) {
 		request.relayLifetime = download.WithRelayCounting(ctx)
+	}
+	if c.Freshness.StartRead(time.Now()) == renewal.Expired {
+		if cached, err := findCachedFile(c, request); err == nil && c.Holders.Load() != nil {
+			return readBesideLookup(ctx, c, request, resolution{file: cached}, options, output)
+		}
+		if options.Prepare == nil { // It may discard a partial copy of the newer version.
+			if guess, ok := resolveBesideCertificate(ctx, c, request); ok {
+				return readBesideLookup(ctx, c, request, guess, options, output)
+			}
+		}
 	}
 	resolved, err := resolveWithCache(ctx, c, request)
 	if err != nil {
@@ -93,7 +97,7 @@ func streamPinned(ctx context.Context, c *session.Client, request lookup, file m
 			return readResolved(ctx, c, request, resolution{file: cached}, options, output)
 		}
 	}
-	return readBesideLookup(ctx, c, request, file, options, output)
+	return readBesideLookup(ctx, c, request, resolution{file: file}, options, output)
 }
 
 // readResolved downloads resolved, the result of request. If a mirror calls the bytes retired or the site cache refuses them, and no listed
@@ -159,66 +163,4 @@ func wrapDownloadError(file model.File, err error) error {
 		return fmt.Errorf("%q: %w: the manifest lists the file, but %w", file.Path, model.ErrUnavailable, err)
 	}
 	return fmt.Errorf("%q: %w", file.Path, err)
-}
-
-// errOutdated ends a download whose file the newest epoch does not have.
-var errOutdated = errors.New("the cached file is outdated")
-
-// checkedWriter writes nothing unless check succeeds.
-type checkedWriter struct {
-	output io.Writer
-	check  func() error
-}
-
-func (w checkedWriter) Write(data []byte) (int, error) {
-	if err := w.check(); err != nil {
-		return 0, err
-	}
-	return w.output.Write(data)
-}
-
-// readBesideLookup downloads cached, which no certificate covers, while resolve looks it up. It holds the bytes back until
-// then, so an unchanged file takes one round trip. If no server answers within MaxCertificateWait of them, they are marked.
-func readBesideLookup(ctx context.Context, c *session.Client, request lookup, cached model.File, options model.ReadOptions, output io.Writer) (model.ReadResult, error) {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	lookupContext, cancelLookup := context.WithCancel(ctx)
-	defer cancelLookup()
-	downloadContext, cancelDownload := context.WithCancel(ctx)
-	defer cancelDownload()
-	var current resolution
-	var lookupErr error
-	tasks.Go(func() {
-		current, lookupErr = resolveWithCache(lookupContext, c, request)
-		isAbsent := errors.Is(lookupErr, model.ErrNotFound) || errors.Is(lookupErr, model.ErrRetired) || errors.Is(lookupErr, model.ErrUnconfirmed)
-		switch {
-		case request.isPinned && !isWithdrawal(lookupErr, cached) && (isAbsent || (lookupErr == nil && current.file.BLAKE3 != cached.BLAKE3)):
-			current, lookupErr = resolution{file: cached}, nil // The caller has named the bytes, and nothing shows them retired.
-		case isAbsent:
-			cancelDownload()
-		case lookupErr != nil && ctx.Err() == nil:
-			current, lookupErr = resolution{file: cached}, nil
-			current.file.IsUnconfirmed = true
-			c.Freshness.RecordMark()
-		}
-	})
-	check := sync.OnceValue(func() error {
-		defer time.AfterFunc(session.MaxCertificateWait, cancelLookup).Stop()
-		tasks.Wait()
-		if lookupErr != nil || current.file.BLAKE3 != cached.BLAKE3 || current.file.RetiredEpoch != cached.RetiredEpoch {
-			return errOutdated
-		}
-		return nil
-	})
-	result, err := readResolved(downloadContext, c, request, resolution{file: cached}, options, checkedWriter{output, check})
-	switch {
-	case check() == nil && result.File == cached:
-		result.File = current.file
-		return result, err
-	case check() == nil:
-		return result, err
-	case lookupErr != nil:
-		return model.ReadResult{}, lookupErr
-	}
-	return readResolved(ctx, c, request, current, options, output)
 }

@@ -48,6 +48,8 @@ type resolution struct {
 	mirrors []download.Mirror
 	// relay, if set, has the bytes of file.
 	relay *download.Relay
+	// isSpeculative means that file must not be returned, even with a mark, unless a further lookup finds it.
+	isSpeculative bool
 }
 
 // resolveRemotely sends one query. An answer without a certificate leads to a search for one, which the

@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/auditable-mirror-mesh/mirrormesh/client/identity"
 	"github.com/auditable-mirror-mesh/mirrormesh/client/model"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/listing"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/client/session"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/renewal"
 )
 
@@ -43,7 +46,7 @@ func resolveWithCache(ctx context.Context, c *session.Client, request lookup) (r
 	request.acceptsCached = true
 	for sharedCount := 0; ; sharedCount++ {
 		mode := c.Freshness.StartRead(startedAt)
-		key, isShared := session.CertificateKey, true
+		key, isShared := firstLookupKey, true
 		if mode != renewal.Expired {
 			file, err := findCachedFile(c, request)
 			if err == nil {
@@ -59,12 +62,29 @@ func resolveWithCache(ctx context.Context, c *session.Client, request lookup) (r
 			return resolveRemotely(ctx, c, request)
 		}
 		done, finish := c.Lookups.Join(key)
+		var firstDone <-chan struct{}
+		if finish == nil && mode == renewal.Expired {
+			key, firstDone = session.CertificateKey, done
+			done, finish = c.Lookups.Join(key)
+		}
 		switch {
 		case finish == nil:
-			session.WaitForTask(ctx, done)
+			select {
+			case <-firstDone:
+				if c.Freshness.StartRead(startedAt) == renewal.Expired {
+					session.WaitForTask(ctx, done)
+				}
+			case <-done:
+			case <-ctx.Done():
+			}
 		case mode == renewal.Expired && c.Freshness.StartRead(startedAt) != mode: // Another read's query has just ended.
 			finish()
-		case key == session.CertificateKey || request.target.path != "":
+		case firstDone != nil:
+			err := fetchCertificate(ctx, c, request)
+			if finish(); err != nil {
+				return resolution{}, fmt.Errorf("resolve %s: %w", request.target, err)
+			}
+		case mode == renewal.Expired || request.target.path != "":
 			request.onAnswer = finish
 			return resolveRemotely(ctx, c, request)
 		default:
@@ -74,6 +94,21 @@ func resolveWithCache(ctx context.Context, c *session.Client, request lookup) (r
 			}
 		}
 	}
+}
+
+// firstLookupKey is the key in Client.Lookups of the one read that asks for a certificate with its lookup, and so needs a single
+// request. Concurrent reads share a query for the certificate alone, since that lookup may be slow for a reason of its own.
+var firstLookupKey = identity.Hash{1}
+
+// fetchCertificate leaves c with a certificate or a mark, unless no server answers.
+func fetchCertificate(ctx context.Context, c *session.Client, request lookup) error {
+	pending := c.Freshness.PrepareQuery(protocol.Query{Fresh: true})
+	pending.Plan = session.AskPlan{IsSmall: true, Waits: request.isRead}
+	result, err := c.AskPending(ctx, pending)
+	if err == nil && !result.IsFresh && !c.Freshness.SearchCertificate(ctx) {
+		c.Freshness.RecordMark()
+	}
+	return err
 }
 
 // acquireDigestSlot waits until the lookup of a hash may start, and returns finish combined with the release of its slot.

@@ -22,7 +22,7 @@ const (
 	searchedServerCount = 8
 )
 
-// CertificateKey is the key in Client.lookups of the one query that replaces an expired certificate.
+// CertificateKey is the key in Client.Lookups of the one query for a certificate alone.
 var CertificateKey identity.Hash
 
 // freshnessKeeper runs the requests that a [renewal.State] decides on. Only its queries ask for
@@ -72,11 +72,17 @@ func (k *freshnessKeeper) renewCertificate(ctx context.Context, isRetry bool) {
 
 // PrepareQuery is [Client.PrepareQuery] for a query whose answer should be fresh. It asks for a certificate unless c has one.
 func (k *freshnessKeeper) PrepareQuery(query protocol.Query) *PendingQuery {
-	c := k.client
 	isCovered := k.StartRead(time.Now()) == renewal.Valid
-	query.Fresh, query.WithChangedPages = query.Fresh || !isCovered, c.hasCachedRoot()
-	pending := c.PrepareQuery(query, c.Checkpoint(), nil)
+	query.Fresh = query.Fresh || !isCovered
+	pending := k.client.PrepareLookup(query)
 	pending.isCovered = isCovered
+	return pending
+}
+
+// PrepareLookup is [Client.PrepareQuery] under the checkpoint, for a query whose answer keeps the cached pages reachable.
+func (c *Client) PrepareLookup(query protocol.Query) *PendingQuery {
+	query.WithChangedPages = c.hasCachedRoot()
+	pending := c.PrepareQuery(query, c.Checkpoint(), nil)
 	if !query.Fresh && !query.Newest && len(query.Paths) == 1 {
 		pending.query.MissingPage = pending.missingPage
 	}

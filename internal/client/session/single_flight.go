@@ -36,6 +36,13 @@ func (g *flightGroup) Join(key identity.Hash) (done <-chan struct{}, finish func
 	}
 }
 
+// FindTask returns the channel of [flightGroup.Join] if the task of key runs, and otherwise nil.
+func (g *flightGroup) FindTask(key identity.Hash) (done <-chan struct{}) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.running[key]
+}
+
 // WaitOrStart waits until the running task of key or ctx ends. If none runs, the caller's task is that one, until it calls finish.
 func (g *flightGroup) WaitOrStart(ctx context.Context, key identity.Hash) (finish func()) {
 	done, finish := g.Join(key)
