@@ -3,10 +3,12 @@
 package ledger_test
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -21,6 +23,7 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/manifest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
@@ -110,8 +113,54 @@ func measureUsage() (cpuTime time.Duration, writtenBytes int64) {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), 512 * int64(usage.Oublock) //nolint:unconvert // Its type depends on the platform.
 }
 
-// replayBulkLoad does the ledger's work of one server for each recorded epoch, and reports its CPU time by phase.
-func replayBulkLoad(b *testing.B, archive membershiptest.Archive, directory string, isVoter bool) {
+// applyRecordedEpoch moves l to its next epoch, and reports whether there is one.
+func applyRecordedEpoch(b *testing.B, l *ledgertest.Ledger, directory string, isVoter bool) bool {
+	b.Helper()
+	data, err := os.ReadFile(formatEpochPath(directory, l.Current().Header.Epoch+1))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	recorded, decodeErr := signing.Decode[recordedEpoch](data)
+	require.NoError(b, errors.Join(err, decodeErr))
+	if isVoter {
+		require.NoError(b, l.CheckProposal(recorded.Certificate.Header, recorded.Set))
+	}
+	require.NoError(b, l.Commit(recorded.Certificate, recorded.Set))
+	return true
+}
+
+// newBulkImporter returns a function that imports the next 3 epochs. Its time includes the source's reads of the pages from disk.
+func newBulkImporter(b *testing.B, archive membershiptest.Archive, directory string) func(*ledgertest.Ledger) bool {
+	b.Helper()
+	var states []*ledger.State
+	source := ledgertest.OpenDirectory(b, archive, filepath.Join(b.TempDir(), "ledger"), ledger.Options{Now: func() time.Time { return time.Unix(1, 0) }})
+	for applyRecordedEpoch(b, source, directory, false) {
+		states = append(states, source.Current())
+	}
+	fetchPages := func(_ context.Context, hashes []signing.Hash) (pages []*manifest.Page, err error) {
+		pages = make([]*manifest.Page, len(hashes))
+		for index := 0; index < len(hashes) && err == nil; index++ {
+			var data []byte
+			if data, err = source.EncodedPage(hashes[index]); err == nil {
+				pages[index], err = manifest.ParsePage(data)
+			}
+		}
+		return pages, err
+	}
+	return func(l *ledgertest.Ledger) bool {
+		epoch := l.Current().Header.Epoch
+		if int(epoch)+3 > len(states) {
+			return false
+		}
+		target := states[epoch+2]
+		chain, err := source.ChainTo(target, epoch, math.MaxInt)
+		require.NoError(b, errors.Join(err, l.Import(b.Context(), chain, target.Members, fetchPages, target.History.ListHeaderHashes)))
+		return true
+	}
+}
+
+// measureBulkLoad does the ledger's work of one server until advance returns false, and reports its CPU time by phase.
+func measureBulkLoad(b *testing.B, archive membershiptest.Archive, advance func(*ledgertest.Ledger) bool) {
 	b.Helper()
 	var elapsed atomic.Int64
 	getTime := func() time.Time { return time.Unix(1_800_000_000, elapsed.Load()) }
@@ -122,19 +171,12 @@ func replayBulkLoad(b *testing.B, archive membershiptest.Archive, directory stri
 	_, startBytes := measureUsage()
 	for {
 		parent := l.Current().Header
-		data, err := os.ReadFile(formatEpochPath(directory, parent.Epoch+1))
-		if errors.Is(err, fs.ErrNotExist) {
+		elapsed.Store(int64(parent.Epoch) * int64(bulkEpochInterval))
+		startTime, _ := measureUsage()
+		if !advance(l) {
 			break
 		}
-		startTime, _ := measureUsage()
-		recorded, decodeErr := signing.Decode[recordedEpoch](data)
-		require.NoError(b, errors.Join(err, decodeErr))
-		header := recorded.Certificate.Header
-		elapsed.Add(int64(bulkEpochInterval))
-		if isVoter {
-			require.NoError(b, l.CheckProposal(header, recorded.Set))
-		}
-		require.NoError(b, l.Commit(recorded.Certificate, recorded.Set))
+		header := l.Current().Header
 		isHeld := func(id content.ID) bool { return id[0] < 3 } // 7 of 600.
 		require.NoError(b, l.ScanAdded(parent.Epoch, isHeld, func(ledger.ObjectRecord) bool { return true }))
 		endTime, _ := measureUsage()
@@ -166,6 +208,10 @@ func BenchmarkBulkLoad(b *testing.B) {
 	if _, err := os.Stat(formatEpochPath(directory, 1)); err != nil {
 		recordBulkLoad(b, archive, directory)
 	}
-	b.Run("mirror", func(b *testing.B) { replayBulkLoad(b, archive, directory, false) })
-	b.Run("voter", func(b *testing.B) { replayBulkLoad(b, archive, directory, true) })
+	for _, role := range []string{"mirror", "voter"} {
+		b.Run(role, func(b *testing.B) {
+			measureBulkLoad(b, archive, func(l *ledgertest.Ledger) bool { return applyRecordedEpoch(b, l, directory, role == "voter") })
+		})
+	}
+	b.Run("importer", func(b *testing.B) { measureBulkLoad(b, archive, newBulkImporter(b, archive, directory)) })
 }

@@ -29,6 +29,7 @@ type database struct {
 	sequence   writeSequence
 	// stages belongs to the stored head, or during a commit to the one before.
 	stages atomic.Pointer[stageNumbers]
+	filter atomic.Pointer[keyFilter]
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -84,6 +85,7 @@ func (d *database) close() (err error) {
 			err = closeErr
 		}
 		d.cache.close()
+		d.dropFilter()
 	})
 	return err
 }
@@ -154,10 +156,15 @@ type hashReader struct {
 	database *database
 	iterator *pebble.Iterator
 	key      []byte
+	// filter is nil unless it has the keys of the prefix.
+	filter *keyFilter
 }
 
 // get is [database.get] for the key of hash.
 func (r *hashReader) get(hash signing.Hash, parse func(value []byte) error) (found bool, _ error) {
+	if !r.filter.mayContain(hash) {
+		return false, nil
+	}
 	copy(r.key[len(r.key)-len(hash):], hash[:])
 	if !r.iterator.SeekPrefixGE(r.key) {
 		return false, r.database.checkRead(r.iterator.Error())
@@ -180,7 +187,11 @@ func (d *database) readHashes(prefix string, keyCount int, read func(*hashReader
 		if err != nil {
 			return d.checkRead(err)
 		}
-		err = read(&hashReader{d, iterator, makeHashKey(prefix, signing.Hash{})})
+		reader := &hashReader{database: d, iterator: iterator, key: makeHashKey(prefix, signing.Hash{})}
+		if prefix == objectPrefix || prefix == sha256Prefix {
+			reader.filter = d.filter.Load() // It follows the iterator, so it has every key of that.
+		}
+		err = read(reader)
 		return cmp.Or(err, d.checkRead(iterator.Close()))
 	})
 }

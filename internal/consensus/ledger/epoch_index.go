@@ -15,7 +15,7 @@ import (
 
 // An epoch updates the index in one batch if it has at most this many changes, and otherwise sorts them on disk.
 // Both take time in proportion to the changes.
-const defaultMaxIncrementalEntryCount = 1 << 15
+const defaultMaxIncrementalEntryCount = 1 << 12
 
 // changeList collects the entries and staged operations that differ between the two epochs of an [indexUpdate].
 type changeList struct {
@@ -28,6 +28,8 @@ type changeList struct {
 	maxCount  int
 	sorted    *changeSorter
 	directory string
+	// addedCount is the number of changes whose objects may be new.
+	addedCount int
 	// isAddOnly is false if an entry or a staged operation has ended.
 	isAddOnly bool
 	// openStages and endedStages are the results of [indexUpdate.numberStages].
@@ -55,6 +57,9 @@ func (c *changeList) getTables() (base, target manifest.Table) {
 }
 
 func (c *changeList) addChange(change objectChange) {
+	if change.kind == stagedOperation || (change.kind == changedEntry && change.AddedEpoch > c.update.base.Epoch) {
+		c.addedCount++
+	}
 	c.isAddOnly = c.isAddOnly && change.kind != unstagedOperation && change.IsLive()
 	if c.sorted != nil {
 		c.sorted.add(&change)
@@ -87,8 +92,6 @@ func (c *changeList) addResult(result *changeset.Result) error {
 	}
 	switch {
 	case !result.EndsStage:
-		stagedCount := int(target.StagedCount - min(base.StagedCount, target.StagedCount))
-		c.changes, c.maxCount = make([]objectChange, 0, len(result.Entries)+stagedCount), maxSetChangeCount
 		for _, entry := range result.Entries {
 			c.addChange(objectChange{Entry: entry})
 		}
@@ -116,9 +119,6 @@ func (c *changeList) addImport(entries *changeSorter) error {
 	return c.addStaged()
 }
 
-// maxSetChangeCount is above the entries that one set adds and changes, unless it purges.
-const maxSetChangeCount = 1 << 18
-
 func (c *changeList) scanEntries(visit func(manifest.Entry)) error {
 	tree := manifest.Tree{Root: c.update.target.ManifestRoot, Source: c.pages}
 	return tree.ScanChanged("", manifest.Key{}, c.update.base.Epoch, func(entry manifest.Entry) bool { visit(entry); return true })
@@ -136,9 +136,13 @@ func (c *changeList) addCommit() error {
 		c.update.recordCommit(number, epoch)
 	}
 	c.isAddOnly = false
+	hasImplied := make([]bool, 1<<c.update.shardBits) // It fits the processor's cache, unlike the summaries.
 	return c.scanEntries(func(entry manifest.Entry) {
 		if entry.AddedEpoch == epoch && len(c.endedStages) > 0 && !c.update.exceptions.mayContain(entry.Object.ID) {
-			c.update.recordImplied(entry.Object.ID, epoch)
+			if shard := content.Shard(entry.Object.ID, c.update.shardBits); !hasImplied[shard] {
+				hasImplied[shard] = true
+				c.update.recordImplied(entry.Object.ID, epoch)
+			}
 			return
 		}
 		if c.addChange(objectChange{Entry: entry}); entry.AddedEpoch == epoch {
@@ -210,13 +214,17 @@ func (c *changeList) writeEpoch(ctx context.Context, members *membership.Members
 		if err := fill(writes); err != nil || c.sorted != nil {
 			return err
 		}
-		err := l.writeIndex(writes, c.update, c.changes)
+		err := l.database.readHashes(objectPrefix, len(c.changes), func(reader *hashReader) error { return l.writeIndex(reader, writes, c.update, c.changes) })
 		l.writeHead(writes, c.update, members)
 		return err
 	})
 	if err != nil || c.sorted == nil {
 		return err
 	}
-	c.update.dropsSegments = true
+	if c.addedCount > c.maxCount {
+		if err := l.database.extendFilter(int(c.update.base.FileCount+c.update.base.StagedCount), c.addedCount); err != nil {
+			return err
+		}
+	}
 	return c.ingestIndex(ctx, members)
 }

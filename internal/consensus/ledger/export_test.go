@@ -73,6 +73,11 @@ func (l *Ledger) ConvertToEarlierLayout(t testing.TB) {
 	l.database.stages.Store(&stageNumbers{})
 }
 
+// MeasureFilterShare returns the share of all hashes that the key filter covers.
+func (l *Ledger) MeasureFilterShare() float64 {
+	return float64(l.database.filter.Load().coveredCount.Load()) / filterRangeCount
+}
+
 // Flush moves the memtable to a table file.
 func (l *Ledger) Flush() error { return l.database.use(l.database.pebble.Flush) }
 

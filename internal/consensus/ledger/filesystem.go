@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -101,7 +103,11 @@ func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		directory, _ := f.OpenDir(f.PathDir(name)) // These record their errors in f.failure.
 		_, _ = directory.Sync(), directory.Close()
 	}
-	return f.createFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	file, err := f.createFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") {
+		file = &bufferedFile{file, bufio.NewWriterSize(file, writeBufferBytes)}
+	}
+	return file, err
 }
 
 // ReuseForWrite creates a new file instead, so that an idle server keeps no recycled logs on disk.
@@ -200,3 +206,24 @@ func (f *failStopFile) Close() error {
 
 // Preallocate does nothing: Pebble would reserve a whole memtable's size for each log.
 func (f *failStopFile) Preallocate(_, _ int64) error { return nil }
+
+// writeBufferBytes is the unit in which tables and blobs are written. Pebble would make a system call for each 4 KiB.
+const writeBufferBytes = 64 << 10
+
+// bufferedFile is a file that is only appended to, and read after it is closed.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *bufferedFile) Sync() error                    { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *bufferedFile) SyncData() error                { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *bufferedFile) Close() error                   { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, _ error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
+}

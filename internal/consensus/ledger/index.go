@@ -159,7 +159,7 @@ func (u *indexUpdate) editShard(id content.ID, addedEpoch uint64) *ShardSummary 
 }
 
 func (u *indexUpdate) updateShard(prior, record ObjectRecord) {
-	if !u.dropsSegments {
+	if u.dropsSegments = u.dropsSegments || len(u.segmentChanges) == maxSegmentChangeCount; !u.dropsSegments {
 		change := segmentChange{id: record.Object.ID}
 		change.delta.add(prior, -1)
 		change.delta.add(record, 1)
@@ -177,25 +177,20 @@ func (u *indexUpdate) recordImplied(id content.ID, epoch uint64) {
 }
 
 // writeIndex passes writer the keys for changes, in order of ID. They are all changes after update.base of their objects.
-func (l *Ledger) writeIndex(writer keyWriter, update *indexUpdate, changes []objectChange) error {
+func (l *Ledger) writeIndex(reader *hashReader, writer keyWriter, update *indexUpdate, changes []objectChange) error {
 	order := sortHashes(len(changes), func(index int) *signing.Hash { return &changes[index].Object.ID })
-	if !update.dropsSegments {
-		update.segmentChanges = slices.Grow(update.segmentChanges, len(changes))
-	}
-	return l.database.readHashes(objectPrefix, len(changes), func(reader *hashReader) error {
-		var changed []objectChange
-		for position, next := range order {
-			changed = append(changed, changes[next.index])
-			if position+1 < len(order) && order[position+1].prefix == next.prefix && changes[order[position+1].index].Object.ID == changed[0].Object.ID {
-				continue
-			}
-			if err := l.updateObject(reader, writer, update, changed); err != nil {
-				return err
-			}
-			changed = changed[:0]
+	var changed []objectChange
+	for position, next := range order {
+		changed = append(changed, changes[next.index])
+		if position+1 < len(order) && order[position+1].prefix == next.prefix && changes[order[position+1].index].Object.ID == changed[0].Object.ID {
+			continue
 		}
-		return nil
-	})
+		if err := l.updateObject(reader, writer, update, changed); err != nil {
+			return err
+		}
+		changed = changed[:0]
+	}
+	return nil
 }
 
 // updateObject is writeIndex for the changes of one object.
@@ -213,6 +208,10 @@ func (l *Ledger) updateObject(reader *hashReader, writer keyWriter, update *inde
 	var unchanged []location
 	if err == nil && prior.isPublished() && prior.IsLive() {
 		unchanged, err = l.removeChangedAliases(writer, prior.ObjectRecord, update.entries, update.base.Epoch)
+	}
+	if !prior.exists() {
+		reader.filter.add(id[:])
+		reader.filter.add(record.Object.SHA256[:])
 	}
 	if err == nil {
 		update.writeObject(writer, prior, record, update.entries, unchanged)

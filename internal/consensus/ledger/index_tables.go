@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
@@ -73,9 +74,11 @@ func (c *changeList) ingestIndex(ctx context.Context, members *membership.Member
 		isAliasSet: map[string]bool{}, bySHA256: newSorter(db.fileSystem, c.directory, "by-sha256"),
 	}
 	defer writer.bySHA256.close()
-	err := c.sorted.drain(func(changes []objectChange) error {
-		defer writer.flushAliases()
-		return cmp.Or(l.writeIndex(writer, c.update, changes), ctx.Err())
+	err := db.readHashes(objectPrefix, math.MaxInt, func(reader *hashReader) error {
+		return c.sorted.drain(func(changes []objectChange) error {
+			defer writer.flushAliases()
+			return cmp.Or(l.writeIndex(reader, writer, c.update, changes), ctx.Err())
+		})
 	})
 	if err := errors.Join(err, writer.aliases.finishTable(), writer.exceptions.finishTable(), writer.objects.finishTable(), writer.purges.finishTable()); err != nil {
 		return err

@@ -36,7 +36,7 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 	_ = l.failure.set(fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...)))
 }
 
-// newPebbleOptions is sized for many servers on one machine. See journal/ledger-storage.md.
+// newPebbleOptions is sized for many servers on one machine. See journal/ledger-storage.md and journal/ledger-of-a-bulk-load.md.
 func newPebbleOptions(fileSystem *failStopFS, cache *blockCache) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    fileSystem,
@@ -44,11 +44,11 @@ func newPebbleOptions(fileSystem *failStopFS, cache *blockCache) *pebble.Options
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		Cache:                 cache.Cache,
 		MemTableSize:          memtableBytes,
-		L0CompactionThreshold: 4,
+		L0CompactionThreshold: 16, // It is reached with 8 overlapping files.
 		L0StopWritesThreshold: 64,
 		MaxManifestFileSize:   1 << 20,
 		MaxOpenFiles:          descriptors.GetBudget().LedgerFileCount,
-		LBaseMaxBytes:         16 << 20,
+		LBaseMaxBytes:         64 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = fileSystem.failure.set(classifyReadError(err)) },
 		},

@@ -19,7 +19,7 @@ const (
 	// checkpointInterval bounds the transfer that a crash wastes. Each checkpoint adds a sorted run for Pebble to merge.
 	checkpointInterval = 2 * time.Minute
 	// batchBytesPerEntry times the size of an incremental update bounds the pages that are written as a batch: 8 MiB by default.
-	batchBytesPerEntry = 256
+	batchBytesPerEntry = 2048
 )
 
 // pageSpool stores the fetched pages of one import. It writes a few as a batch. It sorts more on disk and ingests them as finished

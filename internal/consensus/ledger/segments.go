@@ -13,6 +13,8 @@ const (
 	minSegmentFileCount = 32
 	// maxSegmentCount bounds the memory of all segments at 24 MiB. That holds every shard of 30 million files.
 	maxSegmentCount = 1 << 20
+	// maxSegmentChangeCount is the size of an update from which the segments are dropped instead.
+	maxSegmentChangeCount = 1 << 12
 )
 
 // objectTotals totals live objects. lastAddedEpoch may be that of one that has been retired.

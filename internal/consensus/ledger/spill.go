@@ -11,7 +11,7 @@ import (
 
 // unstoredBytesPerEntry times the size of an incremental update bounds the new pages that a proposal keeps in
 // memory: 48 MiB by default, which suffices for the commit of about 400,000 files.
-const unstoredBytesPerEntry = 1536
+const unstoredBytesPerEntry = 12 << 10
 
 // spillGuard keeps the collector from deleting a page that was stored for an epoch that is not yet certified.
 type spillGuard struct {

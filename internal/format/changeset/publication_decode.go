@@ -19,12 +19,9 @@ const minOperationBytes = 5
 // Every server decodes every operation, so it reads those without reflection. See journal/ledger-of-a-bulk-load.md.
 func (c *FileChange) DecodeUnverified() (Publication, error) {
 	payload := c.Publication.Payload
-	reader := &canonicalReader{data: payload}
-	reader.readHead(majorMap)
-	reader.requireKey(1)
-	reader.readHead(majorUnsigned)
-	reader.requireKey(2)
-	start, count := len(payload)-len(reader.data), reader.readHead(majorArray)
+	reader, _ := c.readFirstField()
+	start := len(payload) - len(reader.data) + 1
+	count := reader.readOperationCount()
 	if count == 0 || count > maxFormat2OperationCount || count > uint64(len(reader.data)/minOperationBytes) {
 		return c.Publication.DecodeUnverified()
 	}
@@ -39,6 +36,20 @@ func (c *FileChange) DecodeUnverified() (Publication, error) {
 		}
 	}
 	return c.Publication.DecodeUnverified() // It names the fault.
+}
+
+// readFirstField returns a reader of the publication's remaining fields.
+func (c *FileChange) readFirstField() (_ *canonicalReader, lastValidEpoch uint64) {
+	reader := &canonicalReader{data: c.Publication.Payload}
+	reader.readHead(majorMap)
+	reader.requireKey(1)
+	return reader, reader.readHead(majorUnsigned)
+}
+
+// readOperationCount consumes the key of the operations, which has one byte, and the head of their array.
+func (r *canonicalReader) readOperationCount() uint64 {
+	r.requireKey(2)
+	return r.readHead(majorArray)
 }
 
 // canonicalReader consumes items of deterministic CBOR. After the first other one it returns zero values.

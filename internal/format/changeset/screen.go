@@ -6,10 +6,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
-// GetLastValidEpoch returns that field of the publication, or 0 if it is malformed. It checks no signature.
+// GetLastValidEpoch returns that field of the publication, or 0 if it is malformed. It reads no later field, and checks no signature.
 func (c *FileChange) GetLastValidEpoch() uint64 {
-	fields, _ := signing.Decode[map[int]cbor.RawMessage](c.Publication.Payload)
-	lastValidEpoch, _ := signing.Decode[uint64](fields[1])
+	_, lastValidEpoch := c.readFirstField()
 	return lastValidEpoch
 }
 
@@ -18,6 +17,9 @@ const stageFieldKey = 10
 
 // EndsStage reports whether the publication commits or discards a stage. It checks no signature.
 func (c *FileChange) EndsStage() bool {
+	if reader, _ := c.readFirstField(); reader.readOperationCount() > 0 {
+		return false
+	}
 	fields, _ := signing.Decode[map[int]cbor.RawMessage](c.Publication.Payload)
 	stage, err := signing.Decode[StageChange](fields[stageFieldKey])
 	return err == nil && stage.endsStage()

@@ -73,7 +73,7 @@ func TestChosenKeysCannotExceedPageSize(t *testing.T) {
 		for index := 0; len(entries) < 400; index++ {
 			entry := newEntry(fmt.Sprintf("%06d", index)+strings.Repeat("x", length-6), 1, 2)
 			entry.Reason = strings.Repeat("r", min(length, MaxReasonBytes))
-			if !isBoundary(0, entry.Key()) && !isBoundary(1, entry.Key()) {
+			if builder := new(treeBuilder); !builder.isBoundary(0, entry.Key()) && !builder.isBoundary(1, entry.Key()) {
 				entries = append(entries, entry)
 			}
 		}

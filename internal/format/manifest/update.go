@@ -31,10 +31,9 @@ func (k pageKind) getMaxWeight() int {
 	return maxPageWeight
 }
 
-func isBoundary(level int, key Key) bool {
-	var buffer [256]byte
-	input := binary.BigEndian.AppendUint64(append(buffer[:0], byte(level)), key.AddedEpoch)
-	return blake3.Sum256(append(input, key.Path...))[0]%boundaryModulus == 0
+func (b *treeBuilder) isBoundary(level int, key Key) bool {
+	b.hashInput = append(binary.BigEndian.AppendUint64(append(b.hashInput[:0], byte(level)), key.AddedEpoch), key.Path...)
+	return blake3.Sum256(b.hashInput)[0]%boundaryModulus == 0
 }
 
 // Delta is the difference between a tree and its updated form.
@@ -113,6 +112,7 @@ type treeBuilder struct {
 	// values holds the results of encodeValue for the open leaf.
 	encodeValue valueEncoder
 	values      []byte
+	hashInput   []byte
 }
 
 func newTreeBuilder(tree Tree, kind pageKind) *treeBuilder {
@@ -188,7 +188,7 @@ func (b *treeBuilder) push(level int, next record) {
 	page.records = append(page.records, next)
 	page.weight += recordBaseWeight + len(next.key.Path) + len(next.value)
 	count := len(page.records)
-	if level <= MaxLevel && (count == maxRecordCount || page.weight >= b.kind.getMaxWeight() || (count >= minRecordCount && isBoundary(level, next.key))) {
+	if level <= MaxLevel && (count == maxRecordCount || page.weight >= b.kind.getMaxWeight() || (count >= minRecordCount && b.isBoundary(level, next.key))) {
 		b.closePage(level)
 	}
 }
