@@ -24,7 +24,7 @@ No command failed, no read failed and no answer was wrong. Eight times 100,000 f
 | Marked answers | 16,177 of 4.8 million | 480 |
 | Honest servers unverified; files at risk, before the power loss | 0; 0 | 0; 0 |
 | The same, in the 40 s after it | All, at first; all 830,240 | |
-| Needless emergency repairs | 3,303 | |
+| Repairs of copies that uploads had missed | 3,303 | |
 
 | Phase, seconds | User, kernel, stolen, idle % | Where the time went |
 |---|---|---|
