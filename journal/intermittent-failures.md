@@ -151,5 +151,17 @@ asks for the next, so a lookup that is slow on every server delays them all.
 ## The library's tests beside all other packages
 
 Four further tests of `client` failed in one run in which the host took up to half of the CPU time: `TestSnapshotReadsAheadOnlyOfASequentialReader`, `TestEmptyHolderMapDoesNotCauseALookupForEachRead`,
-`TestJobWaitsForARestartOfTheSiteCache` and `TestSlowVerificationFailsACertifiedSave`. The package took 388 s. Starvation is the likely cause, and each was not traced.
-`make test` now runs that package alone. No test changed, and those four still depend on real time.
+`TestJobWaitsForARestartOfTheSiteCache` and `TestSlowVerificationFailsACertifiedSave`. The package took 388 s.
+Running it alone did not help. Most of its CPU time went to [page faults of the race detector](race-detector-page-faults.md), and the rest of the cause was the use of real time.
+
+A model stopped the test process for half of the time, up to 2.5 s at once, in two runs. Ten tests failed, among them those four.
+They now run in virtual time, with the other tests that delay a server, measure a duration, count requests without hedging or use a site cache. No limit, delay or workload changed.
+Most passed 125 repetitions without the race detector, and none failed. An instrumented runtime found no timer in them that was already due.
+
+These stay in real time:
+
+| Tests | Reason |
+|---|---|
+| `PublishRetriesWhileEveryServerIsUnavailable`, `PublishThroughAServerThatIsBehind…` | They hang in virtual time. A publication waits in a `sync.Once` or a mutex for its first polls, and the clock does not advance during such a wait |
+| `ReadInAnOutageFailsOnlyWhileNoServerResponds` | It failed 1 of 25 runs in virtual time, and 0 of 150 in real time. Inferred from the code: its second read starts at the same instant as a search that fails, which then counts for it |
+| Tests without a delay of their own | They keep the coverage of sockets |
