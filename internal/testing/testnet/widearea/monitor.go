@@ -30,8 +30,9 @@ type serverUsage struct {
 	LoadSentBytes, SentBytes int64
 	CPUTime                  time.Duration
 	PeakAnonymousBytes       int64
-	// UnverifiedOffsets lists the polls at which it had no fault, and did not report itself as verified.
-	UnverifiedOffsets []time.Duration
+	// UnverifiedOffsets lists the polls at which it had no fault, and reported another state than verified.
+	// UnansweredOffsets lists those that failed, which says nothing about its state.
+	UnverifiedOffsets, UnansweredOffsets []time.Duration
 	// ClaimedFraction is the share of all shards that it claimed at its last poll.
 	ClaimedFraction float64
 	// Counters holds the increase of each counter of its metrics.
@@ -154,7 +155,11 @@ func (r *run) pollServer(ctx context.Context, usage *serverUsage) {
 		}
 		server := r.network.State().Servers[usage.Index]
 		metrics, metricsErr := fetchMetrics(ctx, server)
-		if !isInState(metrics, testnet.StateVerified) && r.faults.findKind(usage.Index, 0, offset+pollTimeout) == faultNone {
+		switch {
+		case r.faults.findKind(usage.Index, 0, offset+pollTimeout) != faultNone:
+		case metricsErr != nil:
+			usage.UnansweredOffsets = append(usage.UnansweredOffsets, offset)
+		case !isInState(metrics, testnet.StateVerified):
 			usage.UnverifiedOffsets = append(usage.UnverifiedOffsets, offset)
 		}
 		current, err := testnet.ReadUsage(server.PID)

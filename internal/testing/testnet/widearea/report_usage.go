@@ -92,9 +92,9 @@ func formatSpread(values []float64) string {
 
 func (r *Report) writeTotals(output io.Writer) {
 	var sentBytes, receivedBytes int64
-	var maxUnverifiedCount int
+	var maxUnverifiedCount, maxUnansweredCount int
 	var meanCopyCount float64
-	counters, unverifiedCounts := map[string]float64{}, map[time.Duration]int{}
+	counters, unverifiedCounts, unansweredCounts := map[string]float64{}, map[time.Duration]int{}, map[time.Duration]int{}
 	for _, server := range r.listServers() {
 		sentBytes += server.SentBytes
 		meanCopyCount += server.ClaimedFraction
@@ -104,6 +104,10 @@ func (r *Report) writeTotals(output io.Writer) {
 		for _, offset := range server.UnverifiedOffsets {
 			unverifiedCounts[offset]++
 			maxUnverifiedCount = max(maxUnverifiedCount, unverifiedCounts[offset])
+		}
+		for _, offset := range server.UnansweredOffsets {
+			unansweredCounts[offset]++
+			maxUnansweredCount = max(maxUnansweredCount, unansweredCounts[offset])
 		}
 	}
 	for _, result := range r.results {
@@ -141,7 +145,7 @@ func (r *Report) writeTotals(output io.Writer) {
 		fmt.Fprintln(output, "the servers were not observed, so their bytes are missing above")
 		return
 	}
-	fmt.Fprintf(output, "unverified servers that had no fault: at most %d at once\n", maxUnverifiedCount)
+	fmt.Fprintf(output, "unverified servers that had no fault: at most %d at once; %d answered no poll within %v\n", maxUnverifiedCount, maxUnansweredCount, pollTimeout)
 	fmt.Fprintf(output, "repairs started: %.0f emergency, %.0f routine; %.1f MB fetched; %.2f claimed copies of each shard at the end\n",
 		counters[`repair_started_total{kind="emergency"}`], counters[`repair_started_total{kind="routine"}`], counters["repair_fetched_bytes_total"]/1e6, meanCopyCount)
 	fmt.Fprintln(output, "counters:", formatCounters(counters))

@@ -1,0 +1,46 @@
+# Parked reads
+
+**Problem.** While no server answered, each read polled its own job, looked up mirrors and searched all servers. That took two of four CPUs from the servers that were starting, and the first to return got every waiting read at once.
+On a starved machine it never ended: 22% of the reader's profile was the garbage collector, walking the list of the goroutines that waited for one mutex. A model did this work.
+
+**Design.** One lookup and one piece search and probe. The other jobs are [parked](../docs/design/reads.md#outages) in a queue for each of their servers.
+
+| 2,000 or 3,000 reads, in virtual time | Polls, before; after | Lookups and searches, before; after | Requests at one server |
+|---|---|---|---|
+| Every server refuses connections | 18,370; under 6,000 | 4,000; under 100 | |
+| Every server is starting | 118,000; under 6,000 | 4,000; under 100 | |
+| The servers return within 2 s | 75,176; 9,158 | 6,003; 161 | 581; 85 |
+
+60 servers with 34 voters, 2,000 reads a second and a bulk publish, on 4 cores of a quiet machine with 32. All servers are killed for 5 s. Three alternating runs, in seconds from the return of the restart command:
+
+| | 431d09f3 | c83263df | Target |
+|---|---|---|---|
+| Failed reads after the restart, of 50,000 | 0, 1,002, 0 | 1, 0, 0 | 500 |
+| The next epoch | 12.4, 17.0, 10.6 | **8.7, 10.8, 8.7** | 5 |
+| The median read is under 100 ms again | 6.9, 15.1, 7.0 | 4.1, 6.0, 4.1 | |
+| The publish ends | 22.6, 27.5, 19.4 | 17.5, 19.8, 17.5 | |
+| The readers' CPU-seconds during the outage | 9.0, 9.9, 9.2 | 2.8, 2.8, 3.0 | |
+| Failed reads that began during the outage, of 11,000 | 4,037, 7,644, 4,388 | **9,073, 9,370, 8,926** | |
+
+**Cost.** The last row. A read fails once every server has refused since it began, as before. The overloaded reader was so late with that verdict that half of those reads outlasted the outage.
+
+| Option | Why it was not built |
+|---|---|
+| One gate before all reads, which the first answer opens | Servers return over seconds, so most reads would then search among the first few |
+| A fixed number of searches, with or without an outage | In a partition, reads that only a search can serve would wait behind each other |
+| Reads wait for 10 s instead of failing | The backlog then doubles the recovery, and a mesh that is down gives no prompt error |
+
+## What stands in the way of 5 s
+
+The servers now get 3.3 of the 4 cores, and use them for the whole 9 s. Half of them answer readers at 2.6 s, and 90% at 5 s. No part of that work is large, in a profile from a loaded machine:
+
+| Work | Share of the servers' CPU time |
+|---|---|
+| Peer handshakes | 15% |
+| Serving the backlog and the probes | 15% |
+| Garbage collection and stack growth | 14% |
+| The runtime's monitor | 7% |
+| The first repair plan and health | 7% |
+| Initializing the program, and opening the ledger and the services | 9% |
+
+Postponing the plan would gain about 0.6 s, and was not built. Each server has 65 ms of CPU time a second here, so the target needs half of all this work gone.
