@@ -56,3 +56,16 @@ server whose ledger was discarded.
 
 The crash test fails every mutation in turn. It found that a repeated upload synced the name of an existing object but
 not that of its tree.
+
+## The threshold, by CPU time
+
+On 600 servers a push has about 58 files, just below the threshold of 64 paths. A lone one took about 110 `fsync` calls, each of which blocks a thread and waits for the device several times.
+`benchmarkBatches` with one store and 58 files of 2,500 bytes, on two processors, alternately, at a load average of about 150:
+
+| Threshold | CPU µs of the process for each file | Files a second |
+|---|---|---|
+| 64 paths | 593, 866, 1,245 | 457, 450, 284 |
+| **24 paths** | 267, 313, 350 | 1,212, 676, 522 |
+
+That leaves out the kernel's own threads, which do more of the writing for a `syncfs`. Seven copies multiply the difference.
+At 16 files the two were equal above, and a save of a few files must not wait for the dirty pages of other programs, so the threshold is 24.

@@ -80,7 +80,7 @@ func (s *Service) drawReceiptedFiles(own *audit.ServerStatus, change *changeset.
 			continue
 		}
 		if operations == nil {
-			publication, err := change.Publication.DecodeUnverified()
+			publication, err := change.DecodeUnverified()
 			if err != nil {
 				return
 			}

@@ -117,8 +117,8 @@ func TestConcurrentWritersShareASyncThatStartsAfterTheirWrites(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		writers.Wait()
-		if syncCount.Load() != 2 || fileSyncCount.Load() != 60 || memory.openCount.Load() != 0 {
-			t.Errorf("syncCount=%d fileSyncCount=%d openCount=%d, expected 2, 60 and 0", syncCount.Load(), fileSyncCount.Load(), memory.openCount.Load())
+		if syncCount.Load() != 2 || fileSyncCount.Load() != 20 || memory.openCount.Load() != 0 {
+			t.Errorf("syncCount=%d fileSyncCount=%d openCount=%d, expected 2, 20 and 0", syncCount.Load(), fileSyncCount.Load(), memory.openCount.Load())
 		}
 	})
 }

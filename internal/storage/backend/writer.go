@@ -10,7 +10,7 @@ import (
 
 // wholeSyncPathCount is the number of files or directories, of all concurrent writers, from which
 // a sync of the volume replaces their fsync calls. journal/ingest-sync.md has the measurements.
-const wholeSyncPathCount = 64
+const wholeSyncPathCount = 24
 
 // directoryWriter is the [Writer] of a [Directory]. The kernel need not report a failed write to a
 // descriptor that was opened later, so it syncs only descriptors that it opened before the writes.
