@@ -25,7 +25,16 @@ On 160 servers of one machine, with ext4, receiving and syncing all seven copies
 |---|---|
 | The ledger keeps the IDs of its last epochs | Not built. A commit has up to millions, and a follower that is behind needs the scan anyway |
 | Read the index of each claimed shard that has changed | Alone it is quadratic in a small mesh: a batch changes a quarter of all shards |
-| **That, unless those shards have over ten records for each entry that has certainly changed** | Chosen. It needs only the totals that the ledger has in memory. An epoch without an addition to a claimed shard reads nothing |
+| That, unless those shards have over ten records for each changed shard of the archive ("Read less of each epoch on every server") | Built on a guess: that a record costs a tenth of an entry. It costs four entries, so this was slower for batches |
+| **That, if the archive has gained four files for each of those records** | Chosen. It needs only totals that the ledger has in memory. An epoch without an addition to a claimed shard reads nothing |
+
+CPU ms for one epoch of `BenchmarkBulkLoad`, for a server with 7 of 600 parts, on a loaded machine. The ledger by then kept the pages of a recent epoch in memory.
+
+| Epoch | Records in the server's shards | Reading those | `ScanAdded` |
+|---|---|---|---|
+| 20,000 staged files | 2,400 to 9,400 | 5 to 52 | 11 to 35 |
+| The same, later | 11,800 to 23,500 | 35 to 75 | 13 to 39 |
+| A commit of 250,000 | 23,500 | 25 to 90 | 141 to 418 |
 
 ## Receipts
 

@@ -18,8 +18,8 @@ import (
 // announceShardCount is the number of scanned shards between announcements.
 const announceShardCount = 1024
 
-// Reading a changed entry of the manifest costs about as much as recordsPerEntry records of a shard, and finding a shard recordsPerSeek.
-const recordsPerEntry, recordsPerSeek = 10, 50
+// entriesPerRecord is the number of changed entries whose scan costs as much as one record of a shard.
+const entriesPerRecord = 4
 
 var errLedgerBehind = errors.New("the ledger is behind the saved inventory")
 
@@ -117,19 +117,21 @@ func (k *inventoryKeeper) followLedger(ctx context.Context) error {
 	return nil
 }
 
-// scanAdded is [ledger.Ledger.ScanAdded] for the claimed shards. That reads every changed entry of the archive, so
-// a server with a small part of it reads its changed shards instead. See journal/work-for-each-epoch.md.
+// scanAdded is [ledger.Ledger.ScanAdded] for the claimed shards. That reads every changed entry of the archive, so after
+// a large commit a server with a small part of it reads its changed shards instead. See journal/work-for-each-epoch.md.
+// The caller holds scanMutex.
 func (k *inventoryKeeper) scanAdded(afterEpoch uint64, visit func(ledger.ObjectRecord) bool) error {
-	claimed := k.listShards(isClaimed)
+	header := k.config.Ledger.Current().Header
+	entryCount := header.FileCount - min(header.FileCount, k.followedFileCount)
+	k.followedFileCount = header.FileCount
 	var changed []uint32
-	var recordCount int64
-	for _, shard := range claimed {
+	var recordCount uint64
+	for _, shard := range k.listShards(isClaimed) {
 		if summary := k.config.Ledger.ShardSummary(shard); summary.LastAddedEpoch > afterEpoch {
-			changed, recordCount = append(changed, shard), recordCount+recordsPerSeek+summary.FileCount
+			changed, recordCount = append(changed, shard), recordCount+uint64(summary.FileCount)
 		}
 	}
-	// The other shards have changed in the same proportion, each by at least one entry.
-	if len(changed) > 0 && recordCount > recordsPerEntry*int64(len(changed)*k.config.Policy.ShardCount()/len(claimed)) {
+	if entriesPerRecord*recordCount > entryCount {
 		isInClaimedShard := func(id content.ID) bool { return k.hasFlags(k.getShard(id), isClaimed) }
 		return k.config.Ledger.ScanAdded(afterEpoch, isInClaimedShard, visit)
 	}

@@ -25,9 +25,10 @@ type inventoryKeeper struct {
 	// scanTrigger wakes runFollower, and saveTrigger the writer of the state file.
 	scanTrigger, saveTrigger trigger
 	// scanMutex serializes the scans that compare the ledger with the store. It guards checkedRoots,
-	// those of the header in which the missing objects were last looked up.
-	scanMutex    sync.Mutex
-	checkedRoots [2]signing.Hash
+	// those of the header in which the missing objects were last looked up, and followedFileCount, that of the last followed header.
+	scanMutex         sync.Mutex
+	checkedRoots      [2]signing.Hash
+	followedFileCount uint64
 	// urgentScan is held while the shards of a lost disk are scanned. Other scans of many shards wait for it.
 	urgentScan sync.RWMutex
 
