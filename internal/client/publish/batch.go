@@ -148,7 +148,7 @@ func (p *publication) prepareUpload(ctx context.Context, items []upload.Item) (u
 		return upload.Batch{}, err
 	}
 	directory, err := waitForDirectory(ctx, p.Publisher, members)
-	return p.newBatch(members, directory, items), err
+	return p.newBatch(members, p.addKnownAddresses(directory), items), err
 }
 
 // computeSubstitutionDelay returns the time that servers get to start, within a publisher's timeout.

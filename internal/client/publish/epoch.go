@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -26,6 +27,21 @@ func (p *Publisher) getDirectory(ctx context.Context) (map[identity.PublicKey]do
 		p.directory, p.directoryTime = directory, time.Now()
 	}
 	return p.directory, nil
+}
+
+// addKnownAddresses returns directory with the servers that only earlier ones listed, as unverified. After
+// a power loss the lists omit each server until it has attested, and an upload would leave its copies to repair.
+func (p *Publisher) addKnownAddresses(directory map[identity.PublicKey]download.Mirror) map[identity.PublicKey]download.Mirror {
+	p.directoryMutex.Lock()
+	defer p.directoryMutex.Unlock()
+	merged := make(map[identity.PublicKey]download.Mirror, len(directory))
+	for key, mirror := range p.knownMirrors {
+		mirror.Verified = false
+		merged[key] = mirror
+	}
+	maps.Copy(merged, directory)
+	p.knownMirrors = merged
+	return merged
 }
 
 func (p *Publisher) hasDirectory() bool {

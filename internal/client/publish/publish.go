@@ -63,6 +63,8 @@ type Publisher struct {
 	directoryMutex sync.Mutex
 	directory      map[identity.PublicKey]download.Mirror
 	directoryTime  time.Time
+	// knownMirrors is the last result of addKnownAddresses.
+	knownMirrors map[identity.PublicKey]download.Mirror
 
 	routing routing
 	poller  epochPoller

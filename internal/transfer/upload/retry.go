@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/url"
 	"time"
+
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/placement"
 )
 
 // retryInterval separates the repetitions of an interrupted transfer within one [Batch.Run].
@@ -45,5 +47,31 @@ func (c *collector) retryInterrupted(ctx context.Context) {
 		}
 	}
 	c.interrupted = nil
+	a.routeItems(ctx, true)
+}
+
+// retryMissingCopies repeats the interrupted transfers to the holders of the target, which no quorum needs any more. After a power
+// loss the first servers to start complete the quorum, and the others would have to repair their copies one by one.
+func (c *collector) retryMissingCopies(ctx context.Context) {
+	isRetried := map[placement.ServerIndex]bool{}
+	for key, err := range c.failures {
+		if index, _ := c.Members.FindServer(key); isInterruption(err) && !errors.Is(err, errNoSpace) { // Every transfer goes to a member.
+			isRetried[placement.ServerIndex(index)] = true
+		}
+	}
+	for t := range c.running {
+		delete(isRetried, t.server)
+	}
+	if len(isRetried) == 0 {
+		return
+	}
+	a, holderTarget := c.newAssignment(), c.Policy.HolderTarget(c.Members.StoringOperatorCount())
+	for index := range c.Items {
+		for rank, server := range c.table.FindWindow(c.getShard(index), &c.Policy, nil) {
+			if rank < holderTarget && isRetried[server] {
+				a.addHolder(index, server)
+			}
+		}
+	}
 	a.routeItems(ctx, true)
 }

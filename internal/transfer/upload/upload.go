@@ -212,10 +212,14 @@ func (b Batch) Run(ctx context.Context, certify func([]changeset.AttachedReceipt
 	defer stragglerTimer.Stop()
 	certified := make(chan error, 1)
 	go func(receipts []changeset.AttachedReceipt) { certified <- certify(receipts) }(c.selectReceipts())
+	retryTicker := time.NewTicker(retryInterval)
+	defer retryTicker.Stop()
 	for {
 		select {
 		case next := <-c.events:
 			c.record(next)
+		case <-retryTicker.C:
+			c.retryMissingCopies(ctx)
 		case err := <-certified:
 			if err == nil {
 				c.waitForStragglers(ctx, stragglerTimer.C)
