@@ -180,13 +180,14 @@ func (w *backupWriter) appendEpoch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var payload []byte
 	for chunk := range slices.Chunk(hashes, MaxFetchedPageCount) {
-		var payload []byte
-		for _, hash := range chunk {
-			page, err := w.ledger.pages.readUncached(hash)
-			if err := errors.Join(err, ctx.Err()); err != nil {
-				return err
-			}
+		pages, err := w.ledger.pages.Pages(chunk)
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		payload = payload[:0]
+		for _, page := range pages {
 			payload = append(binary.BigEndian.AppendUint32(payload, uint32(len(page.Bytes()))), page.Bytes()...)
 		}
 		writeRecord(pagesRecord, payload)

@@ -113,6 +113,16 @@ func measureUsage() (cpuTime time.Duration, writtenBytes int64) {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), 512 * int64(usage.Oublock) //nolint:unconvert // Its type depends on the platform.
 }
 
+func measureFileBytes(directory string) (byteCount int64) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil { // A compaction may have deleted it.
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
+
 // applyRecordedEpoch moves l to its next epoch, and reports whether there is one.
 func applyRecordedEpoch(b *testing.B, l *ledgertest.Ledger, directory string, isVoter bool) bool {
 	b.Helper()
@@ -164,7 +174,8 @@ func measureBulkLoad(b *testing.B, archive membershiptest.Archive, advance func(
 	b.Helper()
 	var elapsed atomic.Int64
 	getTime := func() time.Time { return time.Unix(1_800_000_000, elapsed.Load()) }
-	l := ledgertest.OpenDirectory(b, archive, filepath.Join(b.TempDir(), "ledger"), ledger.Options{Now: getTime})
+	directory, maxDiskBytes := filepath.Join(b.TempDir(), "ledger"), int64(0)
+	l := ledgertest.OpenDirectory(b, archive, directory, ledger.Options{Now: getTime})
 	cpuTimes, longestCommit := map[string]time.Duration{}, time.Duration(0)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -180,6 +191,7 @@ func measureBulkLoad(b *testing.B, archive membershiptest.Archive, advance func(
 		isHeld := func(id content.ID) bool { return id[0] < 3 } // 7 of 600.
 		require.NoError(b, l.ScanAdded(parent.Epoch, isHeld, func(ledger.ObjectRecord) bool { return true }))
 		endTime, _ := measureUsage()
+		maxDiskBytes = max(maxDiskBytes, measureFileBytes(directory))
 		phase := "3-afterwards"
 		if header.StagedCount > parent.StagedCount {
 			phase = "1-batches"
@@ -194,6 +206,7 @@ func measureBulkLoad(b *testing.B, archive membershiptest.Archive, advance func(
 	}
 	_, endBytes := measureUsage()
 	runtime.ReadMemStats(&after)
+	b.ReportMetric(float64(maxDiskBytes)/fileCount, "peak-disk-B/file")
 	b.ReportMetric(longestCommit.Seconds(), "longest-commit-cpu-s")
 	b.ReportMetric(float64(endBytes-startBytes)/fileCount, "written-B/file")
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/fileCount, "allocated-B/file")

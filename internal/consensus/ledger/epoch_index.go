@@ -72,7 +72,11 @@ func (c *changeList) addChange(change objectChange) {
 	}
 }
 
+// loadStages precedes the first change.
 func (c *changeList) loadStages() (err error) {
+	if db := c.ledger.database; db.options.ReadOnly { // The sorter would wait for space, and the write would then fail.
+		return db.probeFreeSpace()
+	}
 	if c.update.base.StagedCount+c.update.target.StagedCount == 0 {
 		return nil
 	}

@@ -63,6 +63,7 @@ func newPebbleOptions(fileSystem *failStopFS, cache *blockCache) *pebble.Options
 			Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 64, RewriteMinimumAge: PageRetention, TargetGarbageRatio: 0.3,
 		}
 	}
+	options.Experimental.SpanPolicyFunc = findSpanEnd
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
@@ -70,6 +71,17 @@ func newPebbleOptions(fileSystem *failStopFS, cache *blockCache) *pebble.Options
 	}
 	options.EnsureDefaults()
 	return options
+}
+
+// findSpanEnd gives the objects' keys, the pages and the sets files of their own. A table with a few keys on either side of
+// the objects would overlap each of theirs, and a blob file with both pages and sets would outlive its sets.
+func findSpanEnd(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	for _, boundary := range []string{aliasPrefix, purgePrefix, pagePrefix, setPrefix} {
+		if string(startKey) < boundary {
+			return pebble.SpanPolicy{}, []byte(boundary), nil
+		}
+	}
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 // openDatabase falls back to read-only mode on a full disk, since opening for writing needs space.

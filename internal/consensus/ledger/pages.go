@@ -86,12 +86,24 @@ func (c *pageCache) Page(hash signing.Hash) (*manifest.Page, error) {
 	return page, err
 }
 
-// readUncached is Page without an effect on the cache.
-func (c *pageCache) readUncached(hash signing.Hash) (*manifest.Page, error) {
-	if page := c.bulk.findPage(hash); page != nil {
-		return page, nil
+// Pages implements [manifest.BatchSource].
+func (c *pageCache) Pages(hashes []signing.Hash) ([]*manifest.Page, error) {
+	pages, missing := make([]*manifest.Page, len(hashes)), make([]signing.Hash, 0, len(hashes))
+	for index, hash := range hashes {
+		if pages[index] = c.bulk.findPage(hash); pages[index] == nil {
+			missing = append(missing, hash)
+		}
 	}
-	return c.stored.Page(hash)
+	stored, err := c.stored.findPages(missing)
+	for index := 0; index < len(pages) && err == nil; index++ {
+		if pages[index] != nil {
+			continue
+		}
+		if pages[index], stored = stored[0], stored[1:]; pages[index] == nil {
+			err = &manifest.MissingPageError{Hash: hashes[index]}
+		}
+	}
+	return pages, err
 }
 
 func (c *pageCache) add(pages ...*manifest.Page) {
@@ -148,7 +160,10 @@ func (l *Ledger) checkMissingPage(state *State, err error) error {
 
 // ReadUncachedPage returns a page of [Ledger.Pages] without evicting those that readers use.
 func (l *Ledger) ReadUncachedPage(hash signing.Hash) (*manifest.Page, error) {
-	return l.pages.readUncached(hash)
+	if page := l.pages.bulk.findPage(hash); page != nil {
+		return page, nil
+	}
+	return l.pages.stored.Page(hash)
 }
 
 // EncodedPage returns a page of [Ledger.Pages] for a peer, which verifies it. It bypasses the page

@@ -75,6 +75,13 @@ func (p cancelablePages) Page(hash signing.Hash) (*manifest.Page, error) {
 	return p.source.Page(hash)
 }
 
+func (p cancelablePages) Pages(hashes []signing.Hash) ([]*manifest.Page, error) {
+	if err := p.ctx.Err(); err != nil {
+		return nil, err
+	}
+	return manifest.LoadPages(p.source, hashes)
+}
+
 // Epoch returns the epoch that e judges against.
 func (e Evaluator) Epoch() uint64 { return e.state.Header.Epoch }
 

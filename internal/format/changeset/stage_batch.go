@@ -150,7 +150,7 @@ func (e *stageEditor) removePurged(isPurged map[content.ID]bool) error {
 				err = removeIfPurged(manifest.Row{Key: key, Value: value})
 			}
 		}
-		err = cmp.Or(err, scanRows(manifest.Table{Root: e.parent.Table.Root, Source: manifest.NewReadAhead(e.parent.Table.Source)}, prefix, "", func(row manifest.Row) error {
+		err = cmp.Or(err, scanRows(manifest.Table{Root: e.parent.Table.Root, Source: manifest.NewReadAhead(e.parent.Table.Source, 0)}, prefix, "", func(row manifest.Row) error {
 			if _, isEdited := e.values[row.Key]; isEdited {
 				return nil
 			}

@@ -54,7 +54,7 @@ func findExpiredStage(parent State, batches *stageEditor) (*stageEnd, error) {
 // scanStage calls visit with the operations of a stage in order, a chunk at a time. visit may keep the chunk.
 func scanStage(table manifest.Table, id StageID, visit func([]Operation) error) error {
 	chunk := make([]Operation, 0, stageChunkOperationCount)
-	table.Source = manifest.NewReadAhead(table.Source)
+	table.Source = manifest.NewReadAhead(table.Source, 0)
 	err := scanRows(table, id.FormatOperationPrefix(), "", func(row manifest.Row) error {
 		operation, err := ParseStagedOperation(row)
 		if chunk = append(chunk, operation); err == nil && len(chunk) == stageChunkOperationCount {

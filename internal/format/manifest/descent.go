@@ -3,6 +3,7 @@ package manifest
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrNotDescendant is wrapped by the error of [Tree.CheckDescent] for a tree of another history.
@@ -42,13 +43,21 @@ func (t Tree) CheckDescent(ancestor Tree, epoch uint64) error {
 
 func (t Tree) visitLeavesNotIn(other Tree, visit func(leaf *Page) error) error {
 	hashes, err := t.FindPagesNotIn(other)
-	for index := 0; index < len(hashes) && err == nil; index++ {
-		var page node
-		if page, err = t.loadPage(hashes[index]); err == nil && page.level == 0 {
-			err = visit(page.Page)
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(hashes, readAheadBatchCount) {
+		pages, err := LoadPages(t.Source, chunk)
+		for index := 0; index < len(chunk) && err == nil; index++ {
+			if err = checkPageHash(pages[index], chunk[index]); err == nil && pages[index].level == 0 {
+				err = visit(pages[index])
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // descendsFrom reports whether changes after epoch can turn earlier into e.

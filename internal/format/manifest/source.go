@@ -13,6 +13,23 @@ type PageSource interface {
 	Page(hash signing.Hash) (*Page, error)
 }
 
+// BatchSource is a [PageSource] that reads many pages faster together. It keeps none of them in a cache, since a scan needs each once.
+type BatchSource interface {
+	Pages(hashes []signing.Hash) ([]*Page, error)
+}
+
+// LoadPages returns the pages of source with hashes, in that order. It does not check their hashes.
+func LoadPages(source PageSource, hashes []signing.Hash) (pages []*Page, err error) {
+	if batches, ok := source.(BatchSource); ok {
+		return batches.Pages(hashes)
+	}
+	pages = make([]*Page, len(hashes))
+	for index := 0; index < len(hashes) && err == nil; index++ {
+		pages[index], err = source.Page(hashes[index])
+	}
+	return pages, err
+}
+
 // ErrMissingPage matches every [*MissingPageError].
 var ErrMissingPage = errors.New("missing manifest page")
 

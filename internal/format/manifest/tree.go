@@ -29,10 +29,17 @@ func (t Tree) isEmpty() bool { return t.Root == signing.Hash{} }
 
 func (t Tree) loadPage(hash signing.Hash) (node, error) {
 	page, err := t.Source.Page(hash)
-	if err == nil && page.hash != hash {
-		err = fmt.Errorf("%w: hash=%s, expected %s", ErrInvalidPage, page.hash, hash)
+	if err == nil {
+		err = checkPageHash(page, hash)
 	}
 	return node{Page: page}, err
+}
+
+func checkPageHash(page *Page, expected signing.Hash) error {
+	if page.hash != expected {
+		return fmt.Errorf("%w: hash=%s, expected %s", ErrInvalidPage, page.hash, expected)
+	}
+	return nil
 }
 
 // loadChild loads child index of parent and checks it against its reference. Levels strictly

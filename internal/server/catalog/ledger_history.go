@@ -20,6 +20,11 @@ func (p UncachedPages) Page(hash signing.Hash) (*manifest.Page, error) {
 	return p.Ledger.ReadUncachedPage(hash)
 }
 
+// Pages implements manifest.BatchSource.
+func (p UncachedPages) Pages(hashes []signing.Hash) ([]*manifest.Page, error) {
+	return manifest.LoadPages(p.Ledger.Pages(), hashes)
+}
+
 // LedgerHistory is the lookup.History of a server.
 type LedgerHistory struct{ Ledger *ledger.Ledger }
 
@@ -46,10 +51,7 @@ func (h LedgerHistory) ScanChanges(ctx context.Context, fromEpoch, toEpoch uint6
 	if err != nil {
 		return err
 	}
-	tree := manifest.Tree{Root: state.Tree.Root, Source: UncachedPages(h)}
-	if fromEpoch == 0 {
-		tree.Source = manifest.NewReadAhead(tree.Source)
-	}
+	tree := manifest.Tree{Root: state.Tree.Root, Source: manifest.NewReadAhead(UncachedPages(h), fromEpoch)}
 	var pending lookup.Change // The versions of a path are adjacent, so its new one follows the one that ended.
 	err = tree.ScanChanged("", manifest.Key{}, fromEpoch, func(entry manifest.Entry) bool {
 		if isLive := entry.IsLiveAt(toEpoch); isLive != entry.IsLiveAt(fromEpoch) {
