@@ -306,6 +306,7 @@ func TestReadsWithoutACertificateSendNoMoreThanInAHealthyMesh(t *testing.T) {
 				if _, err := reader.Read(t.Context(), path, options, io.Discard); err != nil {
 					t.Error(err)
 				}
+				time.Sleep(time.Millisecond) // A read takes no virtual time, so no renewal would become due.
 			}
 		}
 		var paths []string
@@ -324,6 +325,7 @@ func TestReadsWithoutACertificateSendNoMoreThanInAHealthyMesh(t *testing.T) {
 					if _, err := reader.Resolve(t.Context(), path+".absent", 0); !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrUnconfirmed) {
 						t.Errorf("Resolve of an absent path: err=%v", err)
 					}
+					time.Sleep(time.Millisecond)
 				}
 			}},
 		} {

@@ -112,6 +112,7 @@ func TestEmptyHolderMapDoesNotCauseALookupForEachRead(t *testing.T) {
 		before := mesh.QueryCount.Load()
 		for range readCount {
 			checkRead(t, reader, "file", []byte("data"))
+			time.Sleep(10 * time.Millisecond) // A read takes no virtual time, so no refresh would become due.
 		}
 		// A hedge of a refresh may arrive late.
 		if actual := mesh.QueryCount.Load() - before; actual > 4 {

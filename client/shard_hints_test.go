@@ -85,6 +85,7 @@ func TestFalseShardHintsFailNoRead(t *testing.T) {
 			reader.RefreshHolderMap(t.Context())
 			for index := range 30 {
 				checkRead(t, reader, formatScatteredPath(index), []byte(formatScatteredPath(index)))
+				time.Sleep(100 * time.Millisecond) // A read takes no virtual time, so no retry would become due.
 			}
 			if actual := hintRequestCount.Load(); actual > 3 {
 				t.Errorf("hintBytes=%d: hintRequestCount=%d for 30 reads, expected at most 3", hintBytes, actual)
