@@ -75,9 +75,14 @@ func (s *Service) requestOwnAttestation(ctx context.Context, peer signing.Public
 		Epoch: state.Header.Epoch, Salt: rand.Uint64(), ReportsHash: reportsHash, Digest: appendDigestEntry(digest, digestEntry{state: digestEmpty}),
 	}
 	response, _, err := s.callExchange(ctx, peer, request, index+1)
-	latest, _ := s.Latest(s.self)
-	return slices.ContainsFunc(response.Updates, func(update Update) bool {
-		served := attestation.Signed{Signer: s.self, Signature: update.Signature, Payload: update.Data}
-		return isSameEnvelope(served, expected.Signed()) || isSameEnvelope(served, latest.Signed())
-	}), err
+	position := slices.IndexFunc(response.Updates, func(update Update) bool { return int(update.ServerIndex) == index })
+	if position < 0 {
+		return false, err
+	}
+	served := attestation.Signed{Signer: s.self, Signature: response.Updates[position].Signature, Payload: response.Updates[position].Data}
+	if isSameEnvelope(served, expected.Signed()) {
+		return true, err
+	}
+	later, verifyErr := attestation.Verify(s.config.ArchiveID, served)
+	return verifyErr == nil && later.Statement().Incarnation == expected.Statement().Incarnation && later.Statement().Sequence > expected.Statement().Sequence, err
 }

@@ -41,6 +41,23 @@ func TestRelayCheckFailsOnlyForPeerThatWithholds(t *testing.T) {
 	})
 }
 
+func TestRelayCheckPassesWhileTheAuditorSignsFurtherAttestations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMesh(t, newArchive(4, 4, 0))
+		auditor, peer := m.nodes[3], m.nodes[1]
+		m.SetFilter(func(from, to signing.PublicKey, _ string) bool { return from == auditor.self || to != peer.self })
+		peer.network.Handle(MethodExchange, transport.Options{}, func(context.Context, signing.PublicKey, []byte) ([]byte, error) {
+			m.attest(3, false)
+			served, _ := auditor.Latest(auditor.self)
+			m.attest(3, false)
+			return signing.Encode(ExchangeResponse{Updates: []Update{newFullUpdate(3, served)}}), nil
+		})
+		if err := auditor.CheckRelay(t.Context(), peer.self); err != nil {
+			t.Errorf("CheckRelay of a peer that serves a later attestation than it was sent = %v, expected nil", err)
+		}
+	})
+}
+
 func TestOnlyInvalidReportsOfKnownFormatAreViolations(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, violationCount := newTestMesh(t, newArchive(4, 4, 0)), 0
