@@ -30,6 +30,10 @@ s5cmd 2.3.0 ran against a mock on loopback, with 20 local files, on a loaded mac
 
 The first column looked like a fix, and would have passed a test on loopback. The stop races with the deletions, and loses at the delay of a real network. A false code would thus only change the exit status, so it was rejected.
 
+## Not attempted
+
+`ImportDatesATwiceStagedObjectEarlier`: the index keeps only a count and the highest epoch of an object's staged operations. Lowering that epoch when one is removed needs an index from objects to operations, which every batch would write.
+
 ## They need a certified rule
 
 | Test | The rule |

@@ -15,6 +15,7 @@ Announcing no such history lets merges refuse each other for good. Hashing each 
 
 **Tests.** `TestMergeRevivesNoRetirementOfAnotherServer` has one case for each row. `TestMergesOfSeveralServersAgreeWithTheModel` runs the servers' own reports, plans and releases on four servers,
 with up to three recoveries, forks, lost merges and damaged ledgers. It published retired content in 14 of 200 seeds before the fix, and in none of 600 after it. It also requires that all merges finish and lose nothing.
+On real processes, a merge refused beside a damaged ledger, four earlier scripts of merges passed, and two recorded runs of three recoveries with faults lost and revived nothing.
 
 **Cost.** An unreadable abandoned ledger, or an active server that is behind the recovery, blocks other merges until it is repaired or `--ignore-later-histories` is passed.
 A refusal may take an epoch within one generation too. No certified rule has changed, since voters only store marks.
