@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 	"math"
 	"time"
 )
@@ -89,7 +90,7 @@ func (f *Flow[T]) computeRank(now time.Time) time.Time {
 	if f.class == Plain {
 		rankedBytes = min(rankedBytes, maxPlainRankBytes)
 	}
-	return now.Add(time.Duration(math.Log2(float64(rankedBytes)+1)*float64(agingHalfLife)) + f.yield - f.age)
+	return now.Add(time.Duration(math.Log2(float64(rankedBytes)+1)*float64(agingHalfLife)) + f.yield - time.Duration(float64(f.age)*1000/schedule.XAGE))
 }
 
 func (f *Flow[T]) computeGrantBytes(now time.Time) int64 {
