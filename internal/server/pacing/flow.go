@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 	"math"
 	"time"
 )
@@ -90,7 +89,7 @@ func (f *Flow[T]) computeRank(now time.Time) time.Time {
 	if f.class == Plain {
 		rankedBytes = min(rankedBytes, maxPlainRankBytes)
 	}
-	return now.Add(time.Duration(math.Log2(float64(rankedBytes)+1)*float64(agingHalfLife)) + f.yield - time.Duration(float64(f.age)*1000/schedule.XAGE))
+	return now.Add(time.Duration(math.Log2(float64(rankedBytes)+1)*float64(agingHalfLife)) + f.yield - f.age)
 }
 
 func (f *Flow[T]) computeGrantBytes(now time.Time) int64 {

@@ -6,7 +6,6 @@
 package pacing
 
 import (
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
 	"slices"
 	"sort"
 	"time"
@@ -106,7 +105,6 @@ func (q *Queue[T]) NewFlow(now time.Time, response Response, owner T) *Flow[T] {
 func (q *Queue[T]) describeFlow(now time.Time, response Response) Flow[T] {
 	flow := Flow[T]{class: response.Class, sizeBytes: response.SizeBytes, remainingBytes: response.SizeBytes, grantedAt: now}
 	flow.yield = time.Duration(min(float64(max(response.ReadBytes, 0))/yieldBytesPerSecond, maxYield.Seconds()) * float64(time.Second))
-	flow.yield = time.Duration(float64(flow.yield) * 32 / schedule.XYIELD)
 	flow.isBulk = response.ReadBytes > bulkReadBytes
 	q.prepareRequest(now, &flow)
 	return flow
@@ -190,9 +188,6 @@ func (q *Queue[T]) Grant(now time.Time) (flow *Flow[T], byteCount int64) {
 		q.lastGranted = flow
 	}
 	if earliest := now.Add(-burstDuration); q.busyUntil.Before(earliest) {
-		if lost := min(earliest.Sub(q.busyUntil), earliest.Sub(flow.requestedAt)); lost > 0 && schedule.XSTALLFREE > 0 {
-			q.grantRate.addBytes(now, int64(schedule.XSTALLFREE*lost.Seconds()*float64(q.bytesPerSecond)))
-		}
 		q.busyUntil = earliest
 	}
 	linkTime := q.computeLinkTime(float64(flow.grantBytes))

@@ -104,7 +104,7 @@ func (m *readMirror) receiveRequest(request *readRequest) {
 	if task.ByteCount > 0 && !request.isRelayed {
 		header.CopyCount = m.demand.RecordRead(now, scheduling.PieceRead{
 			Object: task.Object, PieceIndex: task.PieceIndex, ByteCount: request.size / int64(attempt.PartCount),
-			ReadBytes: attempt.ReadBytes, Region: attempt.Region, IsRemote: attempt.Region != m.Region, CopyCount: attempt.CopyCount, IsRefused: !isAdmitted,
+			Region: attempt.Region, IsRemote: attempt.Region != m.Region, CopyCount: attempt.CopyCount, IsRefused: !isAdmitted,
 		}, m.LinkMbit)
 	}
 	switch {
@@ -143,7 +143,7 @@ func (m *readMirror) openPiece(task scheduling.Task) *cachedPiece {
 		_, evicted, _ := m.cache.RemoveOldest()
 		m.cacheBytes -= evicted.size
 	}
-	fetch := scheduling.Task{Object: task.Object, PieceIndex: task.PieceIndex, ByteCount: task.ByteCount, Waits: true, MaySplit: scheduling.XFSPLIT > 0}
+	fetch := scheduling.Task{Object: task.Object, PieceIndex: task.PieceIndex, ByteCount: task.ByteCount, Waits: true}
 	job := m.filler.startJob(fetch, m.world.listHolders(content.Object{ID: task.Object}), func(isComplete bool) {
 		if piece.hasFailed = !isComplete; piece.hasFailed && m.cache.Remove(key) {
 			m.cacheBytes -= piece.size
@@ -174,9 +174,6 @@ func (m *readMirror) offersRelay(object content.Object, isFirstRead bool) bool {
 
 func (m *readMirror) sendBody(request *readRequest) {
 	request.recoveryRate = m.filler.stalls.drawLoss(m.world.readerRandom, request.size)
-	if scheduling.XNOLOSS > 0 {
-		request.recoveryRate = 0
-	}
 	request.flow = m.queue.NewFlow(m.world.getTime(), request.describeResponse(), request)
 	m.continueBody(request)
 }

@@ -150,7 +150,7 @@ func (r *reader) readPieces(task scheduling.Task, object content.Object, finish 
 			finish(isComplete)
 			return
 		}
-		for len(jobs) < min(pieceCount, writtenCount+int(scheduling.XPAR)) {
+		for len(jobs) < min(pieceCount, writtenCount+readParallelism) {
 			task.PieceIndex = int64(len(jobs))
 			task.ByteCount = min(scheduling.PieceSize, object.Size-task.PieceIndex*scheduling.PieceSize)
 			jobs = append(jobs, r.startJob(task, holders, advance))
@@ -284,9 +284,6 @@ func (j *readJob) sendRequest(attempt *scheduling.Attempt) {
 		w.runOnMachine(request.mirror.filler.readerLink, delay, func() { request.mirror.receiveRequest(request) })
 	}
 	request.windowBytes = int64(initialSegmentCount * w.segmentBytes)
-	if scheduling.XOPEN > 0 && len(r.idleWindows[request.mirror]) == 0 && request.mirror.fault != killedMirror {
-		r.idleWindows[request.mirror] = []int64{1 << 20}
-	}
 	if idle := r.idleWindows[request.mirror]; len(idle) > 0 {
 		request.windowBytes, r.idleWindows[request.mirror] = idle[len(idle)-1], idle[:len(idle)-1]
 		send()

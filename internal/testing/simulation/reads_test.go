@@ -61,9 +61,6 @@ func newReferenceLoad(seed uint64, operatorCount int, zipfExponent float64, dura
 	for position, index := range order {
 		mirror, interval := l.mirrors[index], 2*time.Minute/time.Duration(offlineCount)
 		l.capacityBytes += float64(mirror.LinkMbit) * bytesPerMegabit
-		if scheduling.XNOFAULT > 0 {
-			continue
-		}
 		if position >= len(order)-len(order)/20 {
 			mirror.fault = lyingMirror + mirrorFault(position%2)
 			continue
@@ -81,7 +78,7 @@ func (l *referenceLoad) startRead(object content.Object) {
 		return
 	}
 	lookupMirrors, page := l.seeds, [2]int{index, int(content.Shard(object.ID, 30)) % l.pageCount}
-	if l.knownPages[page] || scheduling.XNOLOOKUP > 0 {
+	if l.knownPages[page] {
 		lookupMirrors = nil
 	}
 	l.knownPages[page] = true
@@ -172,12 +169,9 @@ var readEvents = map[string]func(*referenceLoad){
 	"stalls": func(l *referenceLoad) {
 		for _, mirror := range l.mirrors {
 			mirror.filler.stalls = drawStalls(l.random, l.duration, maxMirrorStallTime)
-			if scheduling.XNOSSTALL > 0 {
-				mirror.filler.stalls.starts, mirror.filler.stalls.ends = nil, nil
-			}
 		}
 		for _, warm := range l.readers {
-			if warm.stalls.factor == 0 && scheduling.XNORSTALL == 0 {
+			if warm.stalls.factor == 0 {
 				warm.stalls = drawStalls(l.random, l.duration, maxReaderStallTime)
 			}
 		}

@@ -102,19 +102,13 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
 		needsConnection: len(source.idle) == 0, windowBytes: s.predictWindow(source), pendingBytes: j.countRemainingBytes(),
 	}
-	started.isDoubted = !j.isLookup() && j.task.batch == nil && (s.suspects.isSuspect(now, source) || XDOUBT > 0 && (isOverdue(now, source) || source.isDown())) && s.budget.balance+computeCredit(now.Add(fullCreditAge), j) >= 0
-	if XBOTH > 0 && !j.isLookup() && j.task.batch == nil && j.task.Read.ByteCount <= int64(XBOTH*PieceSize) && (j.attemptCount == 0 || len(j.running) == 0) && (source.predictRoundTrip() > 60*time.Millisecond || target.isCache && !target.isListed && j.copyCount == 0) {
-		started.isDoubted = true
-	}
+	started.isDoubted = !j.isLookup() && j.task.batch == nil && s.suspects.isSuspect(now, source) && s.budget.balance+computeCredit(now.Add(fullCreditAge), j) >= 0
 	// An earlier wait is left out of it, since the header brings this request's own. So is a low measured rate, or a server that trickles would never be late.
 	ownTime := computeTransferTime(source.pendingBytes+started.pendingBytes, source.predictBulkRate(now))
 	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), ownTime, maxUncheckedTime)
 	started.slowStartTime, started.PartCount = source.predictSlowStart(started.pendingBytes, started.windowBytes), countParts(j, source)
 	if j.task.Read.ByteCount > PieceSize {
 		started.ReadBytes = j.task.Read.ByteCount
-		if XPERSRV > 0 && j.task.Read.ByteCount <= 64<<20 {
-			started.ReadBytes = min(started.ReadBytes, source.pendingBytes+started.pendingBytes)
-		}
 	}
 	if target.isCache {
 		started.CopyCount = max(j.copyCount, 1)
@@ -159,13 +153,6 @@ func (a *Attempt) RecordHeader(now time.Time, header Header) {
 	source.load, source.loadAt, source.loadBytes = header.Load, now, max(a.pendingBytes, 1)
 	a.respondedAt, a.progressAt, a.load, a.isFetching, a.isRacing = now, now, header.Load, header.IsFetching, false
 	a.linkCounters, a.serverBytes = s.link.counters, source.receivedBytes
-	if XKILL > 0 && !j.isLookup() && !header.IsFetching && len(j.running) > 1 && a != j.running[0] && header.Load.Wait < 15*time.Millisecond && a.server.deliveredAt.After(j.admittedAt) {
-		for _, rival := range slices.Clone(j.running) {
-			if rival != a && rival.startedAt.Before(a.startedAt) {
-				rival.cancel(now)
-			}
-		}
-	}
 	if !j.isLookup() {
 		s.SetCopyCount(now, j.task.Object, header.CopyCount)
 	}
@@ -341,7 +328,7 @@ func (a *Attempt) isConnectionDead() bool {
 // cancel ends the attempt, and has the next poll report that.
 func (a *Attempt) cancel(now time.Time) {
 	a.abandon(now)
-	a.candidate.retryAt = now.Add(time.Duration(XRETRY) * time.Millisecond)
+	a.candidate.retryAt = now.Add(minLastResortTime)
 	a.job.cancelled = append(a.job.cancelled, a)
 	a.job.task.Wake()
 }

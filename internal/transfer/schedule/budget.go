@@ -31,7 +31,7 @@ type budget struct {
 func (b *budget) add(byteCount int64) { b.balance = min(b.balance+byteCount, maxBudgetBytes) }
 
 func (b *budget) recordJob(byteCount int64) {
-	b.add(byteCount/int64(XDIV) + requestBytes/requestsPerHedge)
+	b.add(byteCount/budgetDivisor + requestBytes/requestsPerHedge)
 }
 
 // computeCredit returns how far job may overdraw the budget. It grows with the job's age, so a budget
@@ -55,7 +55,7 @@ func (b *budget) tryReserve(now time.Time, byteCount, creditBytes int64) bool {
 	if byteCount > maxSmallRequestBytes {
 		available -= maxSmallRequestBytes
 	}
-	if available < byteCount && XBUDGET == 0 {
+	if available < byteCount {
 		return false
 	}
 	b.balance -= byteCount

@@ -95,14 +95,14 @@ func (j *Job) countRemainingBytes() int64 {
 // Those of a search keep their order.
 func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 	for _, next := range j.candidates {
-		isBlocked := (next.runningCount > 0 && !needsSecondConnection(now, j, next)) || next.isExhausted || now.Before(next.retryAt) || (next.server.isDown() && j.task.Waits && !j.isMaybe(now, next.server))
+		isBlocked := (next.runningCount > 0 && !needsSecondConnection(now, j, next)) || next.isExhausted || now.Before(next.retryAt) || (next.server.isDown() && j.task.Waits)
 		// All near servers may be on one side of a partition, so the further ones are listed before one that is behind is asked.
 		isBehind := j.isLookup() && now.Before(next.server.behindUntil) && next.tier != preferredTier
 		if isBlocked || (isBehind && j.stage == Listed && j.task.CanLocate) || j.isPastDeniedLimit(next) || j.findSearchState(next) != unasked {
 			continue
 		}
 		option := choice{candidate: next, tier: next.tier, isLimited: j.scheduler.congestion.blocksRequest(j, next)}
-		if next.server.isDown() && !j.isMaybe(now, next.server) {
+		if next.server.isDown() {
 			option.tier = downTier
 		} else if isBehind || now.Before(next.server.distrustedUntil) {
 			option.tier = distrustedTier
@@ -110,7 +110,7 @@ func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 		if option.tier != searchedTier {
 			option.isUnconfirmed = j.isLookup() && now.Before(next.server.unconfirmedUntil)
 			option.finishTime = j.predictFinishTime(now, next)
-			option.cost = option.finishTime + time.Duration(float64(next.server.predictDelayOfOthers(now, j.countRemainingBytes()))/XOTHERS)
+			option.cost = option.finishTime + next.server.predictDelayOfOthers(now, j.countRemainingBytes())/otherReadersDivisor
 			option.cost += j.scheduler.link.check.computePenalty(now, j, next.server)
 		}
 		if option.precedes(best) {
@@ -148,8 +148,4 @@ func (j *Job) reopenCandidates(failed *candidate) {
 	for _, next := range j.candidates {
 		next.isExhausted = next == failed
 	}
-}
-
-func (j *Job) isMaybe(now time.Time, s *server) bool {
-	return XDOUBT > 0 && !j.isLookup() && s.failure == errNoResponse && now.Sub(s.downSince) < time.Second && s.failedAt.Before(s.downSince)
 }

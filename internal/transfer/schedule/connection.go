@@ -45,9 +45,6 @@ func (c *connectionSet) addUsed(windowBytes, byteCount int64) {
 // predictWindow returns the TCP window of the next request to target.
 func (s *Scheduler) predictWindow(target *server) int64 {
 	if len(target.idle) == 0 {
-		if XOPEN > 0 {
-			return 1 << 20
-		}
 		return s.initialWindowBytes
 	}
 	return target.idle[len(target.idle)-1]
@@ -75,9 +72,6 @@ func (s *server) countSetupRoundTrips() time.Duration {
 }
 
 func (s *server) predictSetupTime() time.Duration {
-	if XOPEN > 0 {
-		return 0
-	}
 	return s.countSetupRoundTrips() * s.predictRoundTrip()
 }
 

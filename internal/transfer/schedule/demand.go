@@ -42,7 +42,6 @@ type PieceRead struct {
 	IsRemote bool
 	// CopyCount is the number of servers among which the reader chose, or 0 if it asked a holder.
 	CopyCount int
-	ReadBytes int64
 	// IsRefused requests are not counted, since their readers repeat them.
 	IsRefused bool
 }
@@ -68,12 +67,12 @@ func (d *Demand) RecordRead(now time.Time, read PieceRead, linkMbit int) int {
 	case read.IsRemote:
 		return d.computeCopyCount(now, read, linkMbit, minRemoteReadCount)
 	}
-	return d.computeCopyCount(now, read, linkMbit, XMINREAD)
+	return d.computeCopyCount(now, read, linkMbit, minLocalReadCount)
 }
 
 // NewLookupRead describes a lookup of object at a server of region.
 func NewLookupRead(object content.Object, region string) PieceRead {
-	return PieceRead{Object: object.ID, PieceIndex: -1, ReadBytes: object.Size, ByteCount: min(object.Size, PieceSize), Region: region}
+	return PieceRead{Object: object.ID, PieceIndex: -1, ByteCount: min(object.Size, PieceSize), Region: region}
 }
 
 // RecordLookup is [Demand.RecordRead] for a new reader's lookup of object at a server of region.
@@ -88,14 +87,10 @@ func (d *Demand) computeCopyCount(now time.Time, read PieceRead, linkMbit int, m
 	linkRate := float64(cmp.Or(linkMbit, assumedLinkMbit)) * bytesPerMegabit
 	share := piece.recentCount / readRateLifetime.Seconds() * float64(read.ByteCount+requestBytes) / (linkRate * copyLinkShare)
 	// Without regions a cache is no nearer than the holders, so only their load is a reason for one.
-	if XBIG > 0 && read.ReadBytes >= int64(XBIG*PieceSize) {
-		minReadCount = min(minReadCount, 1.5)
-	}
-	isHot := XHOT > 0 && (piece.recentCount-1)/readRateLifetime.Seconds()*float64(read.ReadBytes) > linkRate*copyLinkShare/XHOT
-	if (piece.readCount < minReadCount && !isHot) || (read.Region == "" && share < 1) {
+	if piece.readCount < minReadCount || (read.Region == "" && share < 1) {
 		return 0
 	}
-	return int(min(max(math.Ceil(share), XMINCOPY), MaxCopyCount))
+	return int(min(math.Ceil(share), MaxCopyCount))
 }
 
 func (d *Demand) countRead(now time.Time, read PieceRead) pieceDemand {

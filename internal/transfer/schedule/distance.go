@@ -120,9 +120,6 @@ func (t *distanceTable) recordLatency(source *server, sentAt, now time.Time, sha
 		return
 	}
 	t.initialExcess = min(t.initialExcess, latency-source.roundTrip)
-	if XRTT > 0 && source.roundTrip == 0 && len(source.region.samples) >= 3 {
-		source.roundTrip = source.region.roundTrip
-	}
 	if expected := source.roundTrip; expected > 0 {
 		excess := max(latency-expected, 0)
 		if limit := 4*t.deviation + expected + minLatenessMargin; excess > limit {
@@ -148,11 +145,8 @@ func (s *Scheduler) computeResponseTimeout(target *server, needsConnection bool)
 		return s.config.HedgeDelay
 	}
 	roundTrip := cmp.Or(target.roundTrip, target.region.roundTrip, max(maxPlausibleRoundTrip, target.region.lowerBound))
-	timeout := roundTrip + max(minLatenessMargin, min(roundTrip, 20*time.Millisecond), roundTrip/4) + max(time.Duration(XDEV*float64(s.distances.deviation)), s.distances.initialExcess)
-	if XEND > 0 {
-		timeout = roundTrip + time.Duration(XEND)*time.Millisecond
-	}
-	if needsConnection && XOPEN == 0 {
+	timeout := roundTrip + max(minLatenessMargin, min(roundTrip, 20*time.Millisecond), roundTrip/4) + max(4*s.distances.deviation, s.distances.initialExcess)
+	if needsConnection {
 		timeout += target.countSetupRoundTrips() * roundTrip
 	}
 	return timeout + s.link.predictQueueDelay()

@@ -31,7 +31,7 @@ func (s *server) isHealthy(now time.Time) bool {
 
 // isOverdue reports whether source may be found down soon. Other jobs then avoid it, instead of each waiting for its own timeout.
 func isOverdue(now time.Time, source *server) bool {
-	return source.overdueAt.After(source.respondedAt) && now.Sub(source.overdueAt) < time.Duration(XOVERDUE)*time.Millisecond
+	return source.overdueAt.After(source.respondedAt) && now.Sub(source.overdueAt) < minUnresponsiveTime
 }
 
 // markDown stops requests to the server until a response or a probe shows that it is back.
@@ -74,7 +74,7 @@ type Probe struct {
 // recently. Finding it down, or connecting to it, then costs no later job a long round trip.
 func appendFallbackProbe(probes []Probe, now time.Time, job *Job) []Probe {
 	s := job.scheduler
-	if job.isLookup() || job.task.batch != nil || (XPROBE == 0 && s.statistics.AnswerCount < minFallbackAnswerCount) || isCongested(&s.link) {
+	if job.isLookup() || job.task.batch != nil || s.statistics.AnswerCount < minFallbackAnswerCount || isCongested(&s.link) {
 		return probes
 	}
 	var fallback *server
@@ -89,7 +89,7 @@ func appendFallbackProbe(probes []Probe, now time.Time, job *Job) []Probe {
 	if fallback == nil || fallback.runningCount > 0 || now.Sub(maxTime(fallback.respondedAt, fallback.probedAt)) < fallbackProbeInterval {
 		return probes
 	}
-	if fallback.region.roundTrip > 0 && now.Sub(s.fallbackProbedAt) < time.Duration(XSPACE)*time.Millisecond && XPROBE != 1 {
+	if fallback.region.roundTrip > 0 && now.Sub(s.fallbackProbedAt) < fallbackProbeSpacing {
 		return probes
 	}
 	s.fallbackProbedAt = now

@@ -68,9 +68,6 @@ func needsSecondConnection(now time.Time, job *Job, target *candidate) bool {
 		return false
 	}
 	only := job.running[0]
-	if XSEC2 > 0 && !only.isFetching && only.receivedBytes >= minStreamBytes {
-		return true
-	}
 	return !only.isFetching && only.receivedBytes >= minStreamBytes && 2*waitFactor*only.load.Wait < now.Sub(only.respondedAt)
 }
 
@@ -108,7 +105,7 @@ func (a *Attempt) recordOvertaking(now time.Time, winner *Attempt) {
 		if a.usefulBytes == 0 && now.Sub(a.respondedAt) > a.load.Wait {
 			a.server.recordIncomplete(now, a.startedAt)
 		}
-	case XNODOWN == 0 && winner.startedAt.After(lastActivity) && now.Sub(lastActivity) >= a.computeResponseDeadline().Sub(a.sentAt):
+	case winner.startedAt.After(lastActivity) && now.Sub(lastActivity) >= a.computeResponseDeadline().Sub(a.sentAt):
 		a.server.markDown(now, errNoResponse)
 	}
 }
@@ -128,12 +125,6 @@ func (a *Attempt) computeTransferDeadline(now time.Time) time.Time {
 	}
 	// Smaller responses that arrive later prolong the announced wait.
 	wait := min(a.load.Wait, cmp.Or(a.MaxWait, MaxNewReadWait)) * 3 / 2
-	if XFAST > 0 && !a.job.isLookup() {
-		return a.respondedAt.Add(time.Duration(XFAST) * time.Millisecond)
-	}
-	if XSECOND > 0 && !a.job.isLookup() && a.job.task.batch == nil {
-		timeout = time.Duration(XSECOND)*time.Millisecond + a.job.scheduler.link.predictQueueDelay()
-	}
 	deadline := a.respondedAt.Add(max(a.transferTime, a.server.predictSlowStart(a.receivedBytes, a.job.scheduler.initialWindowBytes)) + wait + timeout)
 	if !now.Before(deadline) && a.isLimitedByLink(now) {
 		return maxTime(deadline, a.progressAt.Add(timeout))
@@ -154,7 +145,7 @@ func (a *Attempt) measureOwnRate(now time.Time) float64 {
 func (a *Attempt) predictRemainingTime(now time.Time) time.Duration {
 	elapsed := now.Sub(a.respondedAt)
 	if !a.job.isLookup() && !a.isFetching && a.receivedBytes < minStreamBytes {
-		return max(elapsed, a.load.Wait-elapsed, time.Duration(XMISS)*(elapsed-a.load.Wait))
+		return max(elapsed, a.load.Wait-elapsed, missingBodyFactor*(elapsed-a.load.Wait))
 	}
 	if a.job.isLookup() || a.receivedBytes == 0 {
 		return max(elapsed, a.load.Wait-elapsed)

@@ -65,9 +65,6 @@ type linkSample struct {
 
 // isCongested reports whether the reader's link or machine, and no server, limits the responses.
 func isCongested(l *link) bool {
-	if XNOCONG > 0 {
-		return false
-	}
 	return l.delay.isCongested() || l.loss.isCongested()
 }
 
@@ -124,9 +121,6 @@ func (l *link) isBottleneck(start linkCounters, elapsed time.Duration, byteCount
 // predictQueueDelay returns how long a new response may wait behind the running ones. Until the
 // link is measured, it may be as slow as the bytes so far suggest.
 func (l *link) predictQueueDelay() time.Duration {
-	if XNOCONG > 0 {
-		return 0
-	}
 	if l.loss.isCongested() {
 		return max(2*l.delay.value, lossRecoveryTime)
 	}

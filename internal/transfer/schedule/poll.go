@@ -59,9 +59,6 @@ func (j *Job) Poll(now time.Time) Step {
 	if outlook.timelyCount < j.neededCount && !isFinishing && !j.waitsForFirstPiece(now) && j.releasedAt.IsZero() {
 		j.startAttempts(now, &outlook, &step)
 	}
-	if XSTEAL > 0 && len(step.Start) == 0 && !isFinishing && !j.isLookup() && j.task.batch == nil && len(j.running) > 0 {
-		j.steal(now, &step)
-	}
 	if !j.releasedAt.IsZero() && j.pollReleased(now) {
 		step.State = Complete
 	}
@@ -135,7 +132,7 @@ func isWorthMoving(remainingTime time.Duration, alternative choice) bool {
 	if alternative.tier > verifiedTier && remainingTime < minLastResortTime {
 		return false
 	}
-	return float64(remainingTime) > XMOVE*float64(alternative.finishTime)
+	return float64(remainingTime) > moveFactor*float64(alternative.finishTime)
 }
 
 // handleNoCandidate asks for the next stage of candidates, waits, or ends the job.
@@ -200,52 +197,4 @@ func (j *Job) advanceStage(now time.Time, step *Step) {
 	j.stage++
 	j.locatingCount++
 	j.locatingSince, step.Locate = now, j.stage
-}
-
-func (j *Job) steal(now time.Time, step *Step) {
-	if j.task.Read.ByteCount <= PieceSize && XSTEALALL == 0 {
-		return
-	}
-	step.WakeAt = minTime(step.WakeAt, now.Add(15*time.Millisecond))
-	remaining := never
-	for _, a := range j.running {
-		var r time.Duration
-		rtt := a.server.predictRoundTrip()
-		if a.hasResponse() {
-			r = a.predictRemainingTime(now)
-			if a.receivedBytes > 0 && now.Sub(a.respondedAt) < max(a.slowStartTime, rtt) {
-				r = min(r, max(a.slowStartTime, a.transferTime))
-			}
-		} else {
-			due := a.sentAt.Add(rtt)
-			if a.needsConnection {
-				due = due.Add(rtt)
-			}
-			r = due.Sub(now).Abs() + max(a.transferTime, a.slowStartTime/time.Duration(a.PartCount))
-		}
-		remaining = min(remaining, r)
-	}
-	var best *candidate
-	bestTime := never
-	for _, next := range j.candidates {
-		s := next.server
-		if s.deliveredAt.Before(j.task.Read.turn.Add(-min(computeTransferTime(j.task.Read.ByteCount, priorityRate), maxTurnDelay))) || next.isExhausted || next.tier != verifiedTier || !s.isHealthy(now) || (next.isCache && !next.isListed && j.copyCount == 0) {
-			continue
-		}
-		if next.runningCount > 0 && (XSAME == 0 || next.hasSecondConnection || s.runningCount > 1 || !j.running[0].hasResponse() || s.deliveredAt.Before(j.running[0].respondedAt)) {
-			continue
-		}
-		if next.runningCount == 0 && s.pendingBytes > int64(XSTEAL*PieceSize) {
-			continue
-		}
-		t := s.predictRoundTrip() + computeTransferTime(s.pendingBytes+j.countRemainingBytes(), s.predictRate(now))
-		if t < bestTime {
-			best, bestTime = next, t
-		}
-	}
-	if best != nil && float64(remaining) > XSMOVE*float64(bestTime) && remaining-bestTime > time.Duration(XGAIN)*time.Millisecond && now.Add(remaining).Sub(j.task.Read.turn.Add(-min(computeTransferTime(j.task.Read.ByteCount, priorityRate), maxTurnDelay))) > time.Duration(XMINAGE)*time.Millisecond && !now.Before(best.retryAt) && len(j.running) < 3 {
-		started := j.startAttempt(now, best, step)
-		started.MaxWait = remaining / 2
-		best.retryAt = now.Add(50 * time.Millisecond)
-	}
 }

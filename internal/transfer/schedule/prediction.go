@@ -29,13 +29,10 @@ func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration 
 	if target.isCache && j.copyCount == 0 && !target.isListed {
 		total += j.predictFetchTime(now, source) + source.predictDelayOfOthers(now, j.countRemainingBytes())
 	}
-	if (isOverdue(now, source) && (XDOUBT == 0 || j.isLookup())) || (source.runningCount > 0 && s.suspects.isSuspect(now, source)) {
+	if isOverdue(now, source) || (source.runningCount > 0 && s.suspects.isSuspect(now, source)) {
 		total += minUnresponsiveTime
 	}
 	total += j.predictRequestTime(now, source, windowBytes)
-	if source.predictRoundTrip() > 60*time.Millisecond {
-		total = time.Duration(float64(total) * XREMOTE)
-	}
 	return time.Duration(float64(total) * (1 + tieBreakShare*s.config.Random.Float64()))
 }
 
@@ -53,9 +50,6 @@ func (j *Job) predictFetchTime(now time.Time, cache *server) time.Duration {
 		if holder := next.server; next.isListed && !next.isExhausted && j.scheduler.suspects.isReliable(now, holder) && holder.region != cache.region {
 			fetchTime = min(fetchTime, j.predictRequestTime(now, holder, largestWindowBytes))
 		}
-	}
-	if XFETCH != 2 {
-		return time.Duration(XFETCH * float64(fetchTime))
 	}
 	if j.task.Read.ByteCount <= maxRelayedBytes {
 		return fetchCostFactor * fetchTime / 2

@@ -71,7 +71,7 @@ func (s *Scheduler) admitJobs(now time.Time, current *Job) {
 	for _, own := range [...]*lane{&q.small, &q.large} {
 		for len(own.waiting) > 0 {
 			next, isFull := own.waiting[0], own.admittedBytes >= s.link.computeWindow(now)
-			isPaced := own == &q.large && own.admittedBytes >= int64(XBURST)<<20 && q.pacedUntil.Sub(now) >= burstTime
+			isPaced := own == &q.large && own.admittedBytes >= burstBytes && q.pacedUntil.Sub(now) >= burstTime
 			if next.isCheck = s.link.check.tryStart(now, next); !next.isCheck && (isFull || isPaced) {
 				isWindowFull = isWindowFull || isFull
 				break

@@ -40,9 +40,6 @@ func (j *Job) computeMaxWait(now time.Time, chosen, alternative choice) (limit t
 	isSelective := alternative.candidate != nil && alternative.tier == chosen.tier &&
 		j.attemptCount <= selectiveAttemptCount && !chosen.candidate.isBusy
 	if wait := alternative.finishTime/waitFactor + minPollInterval; isSelective && alternative.finishTime < MaxNewReadWait {
-		if XNOMAXWAIT > 0 {
-			wait = time.Duration(float64(alternative.finishTime)*XNOMAXWAIT) + minPollInterval
-		}
 		return wait
 	}
 	return limit

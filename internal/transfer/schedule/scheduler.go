@@ -106,7 +106,7 @@ type Scheduler struct {
 func New(config Config) *Scheduler {
 	return &Scheduler{
 		config: config, servers: map[string]*server{}, initialWindowBytes: smallestWindowBytes,
-		link: link{capacity: assumedLinkCapacity}, budget: budget{balance: initialBudgetBytes + int64(XINIT)<<20},
+		link: link{capacity: assumedLinkCapacity}, budget: budget{balance: initialBudgetBytes},
 	}
 }
 

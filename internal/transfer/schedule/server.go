@@ -111,7 +111,7 @@ func (s *server) computeStatedRate(now time.Time) float64 {
 		return prior
 	}
 	reported = max(reported, 2*prior*minFreeShare)
-	return prior + (reported-prior)*computeFreshness(now.Sub(s.loadAt), time.Duration(XLIFE)*time.Second)
+	return prior + (reported-prior)*computeFreshness(now.Sub(s.loadAt), loadLifetime)
 }
 
 func (s *server) computeCorrection(now time.Time) float64 {
@@ -119,7 +119,7 @@ func (s *server) computeCorrection(now time.Time) float64 {
 }
 
 func (s *server) predictRate(now time.Time) float64 {
-	if s.correction == 0 || XNOCORR > 0 {
+	if s.correction == 0 {
 		return s.computeStatedRate(now)
 	}
 	return s.computeStatedRate(now) * math.Exp(s.computeCorrection(now))
@@ -144,7 +144,7 @@ func (s *server) predictTransferTime(now time.Time, byteCount int64) time.Durati
 	rate := s.predictRate(now)
 	wait := computeTransferTime(s.pendingBytes, rate)
 	wait = time.Duration(float64(wait) * min(1, float64(byteCount)/PieceSize))
-	if reported := time.Duration(XWAITF*float64(s.load.Wait)) - now.Sub(s.loadAt); s.load.Wait > 0 && reported > 0 {
+	if reported := waitFactor*s.load.Wait - now.Sub(s.loadAt); s.load.Wait > 0 && reported > 0 {
 		wait = max(wait, time.Duration(float64(reported)*min(1, float64(byteCount)/float64(s.loadBytes))))
 	}
 	return wait + computeTransferTime(byteCount, rate)

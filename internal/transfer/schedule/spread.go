@@ -107,20 +107,6 @@ func (j *Job) addCaches(now time.Time) {
 	region := s.Region()
 	caches := s.spreads.caches[region]
 	j.copyCount = max(j.copyCount, min(s.findCopyCount(now, j.task.Object), len(caches)))
-	if XORACLE > 0 && j.copyCount == 0 && !j.isLookup() && j.task.MaySplit {
-		for cache := range RankCaches(caches, j.task.Object, j.task.PieceIndex) {
-			if !s.suspects.isReliable(now, s.findServer(cache)) {
-				continue
-			}
-			if XORACLE == 2 && j.task.Read.ByteCount > 4<<20 || Oracle(j.task.Object, j.task.PieceIndex, cache.URL) {
-				j.copyCount = 1
-			}
-			break
-		}
-	}
-	if XTAILC > 0 && j.task.MaySplit && j.task.PieceIndex >= int64(XTAILC) {
-		j.copyCount = max(j.copyCount, 1)
-	}
 	cacheCount := j.copyCount
 	if region != "" {
 		cacheCount = max(cacheCount, 1)
