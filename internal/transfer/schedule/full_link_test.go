@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // measureLargeReadShare returns the share of a full link that a large read gets beside 64 loops of small reads.
@@ -52,7 +50,8 @@ func measureLargeReadShare() float64 {
 	return float64(largeBytes) / float64(totalBytes)
 }
 
-func TestKnownIssueManySmallReadsSlowALargeOne(t *testing.T) {
-	actual := measureLargeReadShare()
-	knownissue.ExpectFailure(t, actual >= 0.2, "share=%.2f of the link, expected at least 0.2", actual)
+func TestLargeReadKeepsAFifthOfTheLinkBesideManySmallOnes(t *testing.T) {
+	if actual := measureLargeReadShare(); actual < 0.2 {
+		t.Errorf("share=%.2f of the link, expected at least 0.2", actual)
+	}
 }

@@ -18,6 +18,9 @@ const (
 	lookupPrecedence = time.Minute
 	// minShareBytes is the least part of the window that a job takes.
 	minShareBytes = 2 << 10
+	// A response below minCompetingBytes fits the first TCP window, and takes no share of the link.
+	minCompetingBytes  = 16 << 10
+	streamsPerLargeJob = 4
 	// A waiting job is refused once it has less than minRemainingTime, and less than it has waited,
 	// until its deadline. It would be cancelled in progress, and the backlog would never end.
 	minRemainingTime = 2 * time.Second
@@ -35,7 +38,15 @@ type queue struct {
 // lane admits its jobs while the bytes that the admitted ones still expect are below the link's window.
 type lane struct {
 	admittedBytes int64
-	waiting       jobHeap
+	// streamCount is the number of admitted jobs of at least minCompetingBytes that still have a share.
+	streamCount int
+	waiting     jobHeap
+}
+
+// isFull reports whether own has no room for another job. Connections share a link equally,
+// so large reads may exceed the window until they have one for every streamsPerLargeJob of the small ones.
+func (q *queue) isFull(own *lane, windowBytes int64) bool {
+	return own.admittedBytes >= windowBytes && (own == &q.small || own.streamCount >= q.small.streamCount/streamsPerLargeJob)
 }
 
 func selectLane(job *Job) *lane {
@@ -70,7 +81,7 @@ func (s *Scheduler) admitJobs(now time.Time, current *Job) {
 	q, isWindowFull := &s.queue, false
 	for _, own := range [...]*lane{&q.small, &q.large} {
 		for len(own.waiting) > 0 {
-			next, isFull := own.waiting[0], own.admittedBytes >= s.link.computeWindow(now)
+			next, isFull := own.waiting[0], q.isFull(own, s.link.computeWindow(now))
 			isPaced := own == &q.large && own.admittedBytes >= burstBytes && q.pacedUntil.Sub(now) >= burstTime
 			if next.isCheck = s.link.check.tryStart(now, next); !next.isCheck && (isFull || isPaced) {
 				isWindowFull = isWindowFull || isFull
@@ -79,6 +90,9 @@ func (s *Scheduler) admitJobs(now time.Time, current *Job) {
 			heap.Pop(&own.waiting)
 			next.windowShare, next.admittedAt, next.progressAt = max(next.task.ByteCount, minShareBytes), now, now
 			own.admittedBytes += next.windowShare
+			if next.task.ByteCount >= minCompetingBytes {
+				own.streamCount++
+			}
 			pacingRate := max(burstBytes/burstTime.Seconds(), 2*s.link.recentBytes/windowTime.Seconds())
 			q.pacedUntil = maxTime(q.pacedUntil, now).Add(computeTransferTime(next.windowShare, pacingRate))
 			if next != current {
@@ -103,7 +117,11 @@ func computePacingWake(now, wakeAt time.Time, q *queue) time.Time {
 func (s *Scheduler) releaseWindow(now time.Time, job *Job, byteCount int64) {
 	byteCount = min(byteCount, job.windowShare)
 	job.windowShare -= byteCount
-	selectLane(job).admittedBytes -= byteCount
+	own := selectLane(job)
+	own.admittedBytes -= byteCount
+	if byteCount > 0 && job.windowShare == 0 && job.task.ByteCount >= minCompetingBytes {
+		own.streamCount--
+	}
 	s.admitJobs(now, nil)
 }
 
