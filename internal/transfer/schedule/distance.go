@@ -119,6 +119,10 @@ func (t *distanceTable) recordLatency(source *server, sentAt, now time.Time, sha
 	if shared.hidesDistance(now) && latency > source.predictRoundTrip() && source.region.roundTrip > 0 {
 		return
 	}
+	if source.roundTrip == 0 && len(source.region.samples) >= minRegionSampleCount {
+		// A reader in a large mesh meets most servers once, so one delay of its own would otherwise become that server's distance, and three its region's.
+		source.roundTrip = source.region.roundTrip
+	}
 	t.initialExcess = min(t.initialExcess, latency-source.roundTrip)
 	if expected := source.roundTrip; expected > 0 {
 		excess := max(latency-expected, 0)

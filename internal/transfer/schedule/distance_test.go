@@ -63,3 +63,16 @@ func TestProbesCorrectARegionWhoseOnlySampleWasDelayed(t *testing.T) {
 		t.Errorf("region=%q after probeCount=%d, expected eu", actual, len(probes))
 	}
 }
+
+func TestDelayedFirstHeadersOfFurtherServersKeepTheReaderInItsRegion(t *testing.T) {
+	f, near := newFixture(), newMirrors("eu", 12)
+	f.measure(90*time.Millisecond, newMirrors("us", 1)...)
+	f.measure(testRoundTrip, near[:minRegionSampleCount]...)
+	for _, mirror := range near[minRegionSampleCount:] {
+		f.measure(150*time.Millisecond, mirror)
+		f.measure(testRoundTrip, near[0]) // The delay is too intermittent to count as congestion.
+	}
+	if actual := f.Region(); actual != "eu" {
+		t.Errorf("region=%q, expected eu", actual)
+	}
+}
