@@ -1,9 +1,14 @@
 package api
 
 import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/audit/audit"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/schedule"
@@ -11,6 +16,9 @@ import (
 
 // spareCacheCount further caches of a file are named, in case some are down. With more pieces, those of the others serve as spares.
 const spareCacheCount = 2
+
+// distanceCheckInterval is how often a server looks for regions whose round trip it has not measured.
+const distanceCheckInterval = 5 * time.Second
 
 // regionCaches holds the caches of each region, as of snapshot.
 type regionCaches struct {
@@ -24,6 +32,26 @@ func (h *Handler) DescribeLink() protocol.Link {
 		return status.DescribeMirror().Link
 	}
 	return protocol.Link{}
+}
+
+// WatchDistances measures the round trips to the other regions until ctx ends. A first answer then has them,
+// and a first fetch from another region goes to the nearest. It requires [Config.MeasureDistances].
+func (h *Handler) WatchDistances(ctx context.Context) error {
+	for wakeup.Sleep(ctx, distanceCheckInterval) == nil {
+		ownRegion, caches := h.DescribeLink().Region, h.listCaches(h.config.Snapshot())
+		if ownRegion == "" {
+			continue
+		}
+		otherCaches := maps.Clone(caches)
+		delete(otherCaches, ownRegion)
+		distances := h.config.MeasureDistances(otherCaches)
+		slices.SortFunc(distances, func(a, b protocol.Distance) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+		// A delayed probe could make the own region seem distant, so its prior stands unless another region is nearer.
+		if len(distances) > 0 && distances[0].Region != ownRegion {
+			h.config.MeasureDistances(caches)
+		}
+	}
+	return nil
 }
 
 // addRouting completes answer. A reader learns from it how many caches to ask and, without a holder map, which.

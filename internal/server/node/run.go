@@ -80,7 +80,7 @@ func (n *node) runServices(ctx context.Context, dataVolume *volume.Volume, store
 	for name, run := range map[string]func(context.Context) error{
 		"transport": s.transport.Run, "gossip": s.Gossip.Run, "catchup": s.Catchup.Run, "voter": s.Voter.Run, "certifier": s.Certifier.Run,
 		"holdings": s.Holdings.Run, "auditor": s.Auditor.Run, "repairer": runWhenReady(s, s.Repairer.Run), "uploads": s.uploads.Run, "pages": s.pages.Run,
-		"events": runWhenReady(s, s.events.Run), "metering": runWhenReady(s, s.meter.Run),
+		"events": runWhenReady(s, s.events.Run), "metering": runWhenReady(s, s.meter.Run), "distances": runWhenReady(s, s.api.WatchDistances),
 		"history":  func(ctx context.Context) error { return retryHistoryDirectory(ctx, n.config.DataDirectory) },
 		"gateway":  func(ctx context.Context) error { return s.gateway.Serve(ctx, publicListener) },
 		"policy":   func(ctx context.Context) error { return n.watchPolicy(ctx, s) },

@@ -77,6 +77,7 @@ type Services struct {
 	catalog      *catalog.Ledger
 	gateway      *gateway.Gateway
 	pages        *datasets.Site
+	api          *api.Handler
 	events       *events.Recorder
 	meter        *metering.Meter
 	bandwidth    *bandwidth.Limiter
@@ -330,6 +331,7 @@ func buildAPI(n *node, s *Services) (*api.Handler, error) {
 		VoterStatus: s.Voter.Status, RepairStatus: s.Repairer.Status, MeasureDistances: s.downloader.MeasureDistances,
 		Logger: n.logger, Metrics: s.metrics,
 	})
+	s.api = apiHandler
 	s.routes.Handle(apiPattern, apiHandler)
 	s.routes.Handle("GET "+merge.LostEpochsRoute, n.abandoned.newLostEpochsHandler(s))
 	viewer := buildEventLog(n, s, apiHandler.BuildStatus)
