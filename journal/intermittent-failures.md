@@ -165,3 +165,18 @@ These stay in real time:
 | `PublishRetriesWhileEveryServerIsUnavailable`, `PublishThroughAServerThatIsBehind…` | They hang in virtual time. A publication waits in a `sync.Once` or a mutex for its first polls, and the clock does not advance during such a wait |
 | `ReadInAnOutageFailsOnlyWhileNoServerResponds` | It failed 1 of 25 runs in virtual time, and 0 of 150 in real time. Inferred from the code: its second read starts at the same instant as a search that fails, which then counts for it |
 | Tests without a delay of their own | They keep the coverage of sockets |
+
+## The whole suite at a load average of 100 to 700
+
+A model ran every other package once, at a low priority beside other work. No test under `internal` or `cmd` failed. The run of `test/mesh` was stopped after about 120 of its 130 tests.
+
+| Test | Cause | Change |
+|---|---|---|
+| `MergeCallsNoFileMissingWhileADiskIsOffline` | An epoch was certified between the backups and the stop of a server. That server then halted on a lost history, and never answered the merge | The backups follow the stop and a save. The assertions are unchanged |
+| `AFalseRepairerIsDistrustedAndReplaced` | [A bug of the relay check](bugs/honest-server-fails-relay-check.md). Also, fewer than two servers lacked the file, and the test needs two | The bug is fixed. The premise is unchanged |
+| `ReportCountsEachDownloadOnceAcrossARestart` | It counted two further downloads. Inferred: audits that their auditors did not retract | None |
+| `AFalseReceiptMakesItsSignerUnverified…` | The cheats were unverified for `audit_loss`, and not for `false_receipt` | None. Not traced |
+| `PromisesHoldUnderFaults` | Writes took 20 to 60 s, and the file of the cache probe was never saved, so one promise was not exercised | None |
+| `P6Sampling…`, `AFileThatDoesNotFit…`, `PythonReads…`, `TheDemo…`, `ReadersSeeAllOrNone…` | Four exceeded a deadline, and the demo exited with code 1 | None. Not traced |
+
+**Left.** Accelerated meshes of real processes need more CPU than they got there.

@@ -94,11 +94,13 @@ func TestMergeCallsNoFileMissingWhileADiskIsOffline(t *testing.T) {
 	mesh := startMesh(t, testnet.Topology{OperatorCount: 4})
 	mesh.hasFormerCheats = true // On the lost history, a server takes the challenges for other files as invalid.
 	servers, disk := mesh.State().Servers, filepath.Join(t.TempDir(), "disk")
-	mesh.require(mesh.Backup(testnet.Names(servers[:2])...))
 	holder := servers[2]
 	mesh.run("disk", "add", disk, "--force", "--config", holder.ConfigFile)
 	mesh.run("disk", "drain", holder.DataDirectory, "--config", holder.ConfigFile)
 	mesh.require(mesh.Stop(servers[3].Name))
+	// The backups must contain the last epoch of the stopped server, or it halts on a lost history. Three voters certify this save.
+	mesh.run("publish", mesh.writeTree(map[string][]byte{"file": {1}}), "--as", "kept", "--key", mesh.State().PublisherKey)
+	mesh.require(mesh.Backup(testnet.Names(servers[:2])...))
 	mesh.publishVersion(map[string][]byte{"lost": []byte("lost")})
 	mesh.loseEpochs(1)
 	mesh.require(mesh.Start(servers[3].Name))
