@@ -22,4 +22,10 @@ But the second level's requests then wait for objects that the first has not req
 | From the feeder | 13.1 to 13.6 | 17.2 to 19.7 | 21 to 100 |
 | **Trees again, with the other changes to uploads** | 8.5 to 9.5 | 11.8 to 12.7 | 21 to 33 |
 
-The bug stays open: `TestKnownIssueJobsWithFullWindowsWaitForEachOther`. The eight concurrent publishers were not run again with trees.
+The eight concurrent publishers were not run again with trees.
+
+**Fix.** The routes stay. Take the earliest object that any job lacks, and the job nearest its feeder that lacks it: its source has the object, so it arrives if it is requested.
+A job that has received nothing for 0.2 s therefore starts its next request beyond its window, if that has an earlier object than all running ones await.
+Doing so without that silence would open a connection to nearly every source, also on a slow link. `TestJobsWithFullWindowsDoNotWaitForEachOther` now runs in virtual time: the feeder sends 11 MB instead of 20 MB, without the timeout.
+
+**Cost.** A cycle still takes 0.2 s for each such request. A silent job has at most one further request for each source.

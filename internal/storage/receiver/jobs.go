@@ -25,6 +25,8 @@ const (
 	jobPollTimeout = 500 * time.Millisecond
 	// defaultSlowJobTimeout leaves a job the time to replace several silent sources.
 	defaultSlowJobTimeout = 15 * time.Second
+	// saturatedShare of the link or the cap is what jobs get of it beside repairs and readers.
+	saturatedShare = 0.25
 )
 
 // job is an upload whose bytes come from other holders. It outlasts the publisher's request.
@@ -40,7 +42,8 @@ type job struct {
 }
 
 // requireRepairRate returns a context that ends when progress has been below the minimum rate of a repair for Config.SlowJobTimeout,
-// once all objects of offer are live or it has expired. Its publisher may be gone, and repair waits for the job. The caller calls stop.
+// once offer has expired or repair could do better: the objects are live, the server is not full, and its own link or cap is not the
+// cause. The publisher may be gone, and repair waits for the job. The caller calls stop.
 func requireRepairRate(ctx context.Context, config *Config, offer protocol.UploadOffer, progress *relay.Progress) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	isIgnoredByRepair := func(object content.Object) bool {
@@ -50,11 +53,15 @@ func requireRepairRate(ctx context.Context, config *Config, offer protocol.Uploa
 	interval := cmp.Or(config.SlowJobTimeout, defaultSlowJobTimeout)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
-		for previousBytes := int64(0); wakeup.Sleep(ctx, interval) == nil; {
-			receivedBytes := progress.ReceivedBytes.Load()
-			isSlow := float64(receivedBytes-previousBytes) < repair.MinBytesPerSecond*interval.Seconds() && progress.DiskTaskCount.Load() == 0
+		for {
+			startBytes, startTotalBytes := progress.ReceivedBytes.Load(), config.Fetcher.ReceivedBytes.Load()
+			if wakeup.Sleep(ctx, interval) != nil {
+				return
+			}
+			isSlow := float64(progress.ReceivedBytes.Load()-startBytes) < repair.MinBytesPerSecond*interval.Seconds() && progress.DiskTaskCount.Load() == 0
+			isSaturated := float64(config.Fetcher.ReceivedBytes.Load()-startTotalBytes) >= saturatedShare*config.Fetcher.GetCapacity()*interval.Seconds()
 			isExpired := config.Ledger.Current().Header.Epoch >= offer.LastValidEpoch // A publisher that still runs sends a new offer.
-			if previousBytes = receivedBytes; isSlow && (isExpired || !slices.ContainsFunc(offer.Objects, isIgnoredByRepair)) {
+			if isSlow && (isExpired || !isSaturated && !config.Storage.IsFull() && !slices.ContainsFunc(offer.Objects, isIgnoredByRepair)) {
 				cancel()
 			}
 		}

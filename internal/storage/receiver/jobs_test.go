@@ -14,7 +14,6 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/relay"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
 )
 
 // liveLedger is at epoch 0, and has every object.
@@ -26,18 +25,41 @@ func (liveLedger) LookupID(content.ID) (ledger.ObjectRecord, bool, error) {
 	return ledger.ObjectRecord{}, true, nil
 }
 
-func TestKnownIssueCappedHolderLosesItsJob(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const capBytesPerSecond = 100_000
-		config, progress := &Config{Ledger: liveLedger{}, Fetcher: &relay.Fetcher{Inbound: inbound.NewLimiter(capBytesPerSecond)}}, &relay.Progress{}
-		ctx, stop := requireRepairRate(t.Context(), config, protocol.UploadOffer{LastValidEpoch: 9, Objects: make([]content.Object, 1)}, progress)
-		defer stop()
-		for range 60 {
-			progress.ReceivedBytes.Add(capBytesPerSecond)
-			time.Sleep(time.Second)
-		}
-		knownissue.ExpectFailure(t, ctx.Err() == nil, "a job at the holder's own cap has ended: %v", ctx.Err())
-	})
+type fakeStorage struct {
+	Storage
+	isFull bool
+}
+
+func (s fakeStorage) IsFull() bool { return s.isFull }
+
+func TestSlowJobEndsOnlyIfRepairCanDoBetter(t *testing.T) {
+	const jobBytesPerSecond = 100_000
+	for name, test := range map[string]struct {
+		capBytesPerSecond, jobCount int64
+		linkMbit                    int
+		isFull, expectsEnd          bool
+	}{
+		"slow source":              {jobCount: 1, linkMbit: 50, expectsEnd: true},
+		"slow source, no link":     {jobCount: 60, expectsEnd: true},
+		"own cap":                  {jobCount: 1, capBytesPerSecond: jobBytesPerSecond},
+		"many jobs on one link":    {jobCount: 60, linkMbit: 50},
+		"slow source, full server": {jobCount: 1, linkMbit: 50, isFull: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			fetcher := &relay.Fetcher{Inbound: inbound.NewLimiter(test.capBytesPerSecond), GetLink: func() (string, int) { return "", test.linkMbit }}
+			config, progress := &Config{Ledger: liveLedger{}, Storage: fakeStorage{isFull: test.isFull}, Fetcher: fetcher}, &relay.Progress{}
+			ctx, stop := requireRepairRate(t.Context(), config, protocol.UploadOffer{LastValidEpoch: 9, Objects: make([]content.Object, 1)}, progress)
+			defer stop()
+			for range 60 {
+				progress.ReceivedBytes.Add(jobBytesPerSecond)
+				fetcher.ReceivedBytes.Add(test.jobCount * jobBytesPerSecond)
+				time.Sleep(time.Second)
+			}
+			if hasEnded := ctx.Err() != nil; hasEnded != test.expectsEnd {
+				t.Errorf("%s: hasEnded=%t, expected %t", name, hasEnded, test.expectsEnd)
+			}
+		})
+	}
 }
 
 func TestOnlyAPollOfAKnownJobIsAdmitted(t *testing.T) {

@@ -32,6 +32,8 @@ const (
 	wholeWindow = 1 << 20
 	// maxTaskCount is divided among the running fetches. More requests would only wait at their sources until they time out.
 	maxTaskCount = 128
+	// After stallTimeout without a byte, a fetch requests its earliest missing object even beyond its window.
+	stallTimeout = 200 * time.Millisecond
 	// maxPieceCount bounds the buffers of all fetches. Without one, a large object is read from a single connection.
 	maxPieceCount     = 64
 	receiveBufferSize = 64 << 10
@@ -49,7 +51,15 @@ type Fetcher struct {
 	GetLink func() (region string, linkMbit int)
 	Inbound *inbound.Limiter
 
+	// ReceivedBytes is the total of all fetches.
+	ReceivedBytes          atomic.Int64
 	pieceCount, fetchCount atomic.Int64
+}
+
+// GetCapacity returns the bytes per second that this server can receive. It is infinite without a cap or a certified link.
+func (f *Fetcher) GetCapacity() float64 {
+	_, linkMbit := f.GetLink()
+	return min(f.Inbound.GetBytesPerSecond(), cmp.Or(float64(linkMbit)*1e6/8, math.Inf(1)))
 }
 
 // computeWindow returns the bytes that a fetch may have requested from source.
@@ -60,7 +70,9 @@ func (f *Fetcher) computeWindow(source download.Mirror) int64 {
 		duration = regionalWindowDuration
 	}
 	windowBytes := int64(float64(linkMbit) * 1e6 / 8 * duration.Seconds())
-	return min(max(cmp.Or(windowBytes, math.MaxInt64), minConnectionCount*requestBytes), maxConnectionCount*requestBytes)
+	windowBytes = min(max(cmp.Or(windowBytes, math.MaxInt64), minConnectionCount*requestBytes), maxConnectionCount*requestBytes)
+	// Pieces that share a low cap would each take minutes, and only a whole piece is stored.
+	return int64(min(float64(windowBytes), max(requestBytes, f.Inbound.GetBytesPerSecond()*remoteWindowDuration.Seconds())))
 }
 
 // openRanges uses up to connectionCount connections. Several need a single range.
@@ -89,6 +101,8 @@ type task struct {
 	source    *peer
 	indexes   []uint32
 	byteCount int64
+	// awaitedIndex is that of the object that the task is reading. It is nil until the task starts.
+	awaitedIndex *atomic.Uint32
 }
 
 func (t task) countConnections() int64 {
@@ -133,19 +147,38 @@ func (f *Fetcher) Fetch(ctx context.Context, upload *holdings.Upload, offer prot
 	defer f.fetchCount.Add(-1)
 	state := &fetch{Fetcher: f, upload: upload, objects: offer.Objects, progress: progress}
 	state.enqueueObjects(state.initializeSources(offer.Sources))
-	outcomes, usedShare, taskCount := make(chan outcome), int64(0), int64(0)
+	outcomes, usedShare := make(chan outcome), int64(0)
+	var running []*atomic.Uint32
 	hasRoom := func(next task) bool {
-		return usedShare+next.computeShare() <= wholeWindow && taskCount < max(1, maxTaskCount/f.fetchCount.Load())
+		return usedShare+next.computeShare() <= wholeWindow && int64(len(running)) < max(1, maxTaskCount/f.fetchCount.Load())
+	}
+	startNextTask := func() {
+		next := state.queue[0]
+		next.awaitedIndex = new(atomic.Uint32)
+		next.awaitedIndex.Store(next.indexes[0])
+		state.queue, usedShare, running = state.queue[1:], usedShare+next.computeShare(), append(running, next.awaitedIndex)
+		tasks.Go(func() { outcomes <- state.runTask(ctx, next) })
 	}
 	progressTime, progressBytes := time.Now(), int64(0)
-	for len(state.queue) > 0 || usedShare > 0 {
-		for ; len(state.queue) > 0 && hasRoom(state.queue[0]); state.queue = state.queue[1:] {
-			next := state.queue[0]
-			usedShare, taskCount = usedShare+next.computeShare(), taskCount+1
-			tasks.Go(func() { outcomes <- state.runTask(ctx, next) })
+	for len(state.queue) > 0 || len(running) > 0 {
+		for len(state.queue) > 0 && hasRoom(state.queue[0]) {
+			startNextTask()
 		}
-		ended := <-outcomes
-		usedShare, taskCount = usedShare-ended.computeShare(), taskCount-1
+		var ended outcome
+		startBytes := progress.ReceivedBytes.Load()
+		select {
+		case ended = <-outcomes:
+		case <-time.After(stallTimeout):
+			// Requests span the offer, so jobs that read from each other can fill their windows with requests that wait in a cycle.
+			// None has a cycle while it requests its earliest missing object. That adds at most one request for each source.
+			isEarlier := func(awaitedIndex *atomic.Uint32) bool { return awaitedIndex.Load() < state.queue[0].indexes[0] }
+			if len(state.queue) > 0 && progress.ReceivedBytes.Load() == startBytes && !slices.ContainsFunc(running, isEarlier) {
+				startNextTask()
+			}
+			continue
+		}
+		usedShare -= ended.computeShare()
+		running = slices.DeleteFunc(running, func(awaitedIndex *atomic.Uint32) bool { return awaitedIndex == ended.awaitedIndex })
 		if byteCount := progress.ReceivedBytes.Load(); byteCount > progressBytes || len(ended.indexes) == 0 {
 			progressTime, progressBytes = time.Now(), byteCount
 		}
@@ -272,6 +305,7 @@ func (f *fetch) receiveObjects(ctx context.Context, upload *holdings.Upload, res
 	var err error
 	for err == nil && len(result.indexes) > 0 {
 		index := result.indexes[0]
+		result.awaitedIndex.Store(index)
 		if f.objects[index].Size > 0 { // Until a byte arrives, the received part of the object stays available to the publisher.
 			_, err = body.Peek(1)
 		}

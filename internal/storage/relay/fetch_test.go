@@ -9,12 +9,15 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
-	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/knownissue"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/transfer/download"
 )
 
 const largeSize = 20 << 20
@@ -185,26 +188,46 @@ func TestInterruptedJobLeavesItsOffset(t *testing.T) {
 }
 
 // Each of three holders reads one small and one large object from the feeder, and passes them on. Its two requests to the others
-// take three quarters of its window, so the request for its own large object waits. Only a timeout ends that cycle.
-func TestKnownIssueJobsWithFullWindowsWaitForEachOther(t *testing.T) {
-	t.Parallel()
-	const feeder, smallBytes, requestBytes, largeBytes = 0, 1000, 2 << 20, 3 << 19
-	holders, upload := startHolders(t), newUpload(smallBytes, smallBytes, smallBytes, requestBytes, largeBytes, largeBytes, largeBytes)
-	require.NoError(t, holders[feeder].pushUpload(upload, bytes.NewReader(upload.data)))
-	for _, receiving := range holders[1:] {
-		var sourcesByObject [][]uint32
-		for _, parent := range []uint32{1, 2, 3, feeder, 1, 2, 3} {
-			sources := []uint32{parent, feeder}
-			if parent == receiving.index || parent == feeder {
-				sources = sources[1:]
+// take three quarters of its window, so the request for its own large object does not fit.
+func TestJobsWithFullWindowsDoNotWaitForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const feeder, smallBytes, requestBytes, largeBytes = 0, 1000, 2 << 20, 3 << 19
+		holders := startHoldersWith(t, holderOptions{network: &apitest.Network{}})
+		upload := newUpload(smallBytes, smallBytes, smallBytes, requestBytes, largeBytes, largeBytes, largeBytes)
+		require.NoError(t, holders[feeder].pushUpload(upload, bytes.NewReader(upload.data)))
+		startTime := time.Now()
+		for _, receiving := range holders[1:] {
+			var sourcesByObject [][]uint32
+			for _, parent := range []uint32{1, 2, 3, feeder, 1, 2, 3} {
+				sources := []uint32{parent, feeder}
+				if parent == receiving.index || parent == feeder {
+					sources = sources[1:]
+				}
+				sourcesByObject = append(sourcesByObject, sources)
 			}
-			sourcesByObject = append(sourcesByObject, sources)
+			receiving.startJobWithSources(t, "job", upload, sourcesByObject)
 		}
-		receiving.startJobWithSources(t, "job", upload, sourcesByObject)
-	}
-	for _, receiving := range holders[1:] {
-		receiving.requireReceipt(t, "job", upload)
-	}
-	actual, expected := holders[feeder].sentBytes.Load(), int64(3*(smallBytes+requestBytes+largeBytes))
-	knownissue.ExpectFailure(t, actual == expected, "the feeder sent byteCount=%d, and %d suffice without a timeout", actual, expected)
+		for _, receiving := range holders[1:] {
+			receiving.requireReceipt(t, "job", upload)
+		}
+		actual, expected := holders[feeder].sentBytes.Load(), int64(3*(smallBytes+requestBytes+largeBytes))
+		if elapsed := time.Since(startTime); actual != expected || elapsed > 2*time.Second {
+			t.Errorf("the feeder sent byteCount=%d in %v, expected %d without a timeout", actual, elapsed, expected)
+		}
+	})
+}
+
+func TestCappedHolderRefusesAnOversizedObjectAtItsFirstBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		upload := newUpload(5 << 20)
+		holders := startHoldersWith(t, holderOptions{network: &apitest.Network{}, lastQuotaBytes: 4 << 20, limiter: inbound.NewLimiter(inbound.MinBytesPerSecond)})
+		require.NoError(t, holders[0].pushUpload(upload, bytes.NewReader(upload.data)))
+		capped := holders[holderCount-1]
+		capped.startJob(t, "job", upload, 0)
+		time.Sleep(time.Second)
+		_, err := capped.postUpload(protocol.JobParameter+"=job", nil)
+		if refusal, isRefusal := errors.AsType[*download.StatusError](err); !isRefusal || refusal.Status != http.StatusInsufficientStorage {
+			t.Errorf("the job has err=%v after 1 s, expected status=507", err)
+		}
+	})
 }

@@ -17,7 +17,9 @@ import (
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership/membershiptest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/protocol"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/server/api/apitest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/holdings"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/inbound"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/receiver"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/storage/relay"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
@@ -58,13 +60,30 @@ func (w faultyWriter) Write(data []byte) (int, error) {
 func (w faultyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // startHolders gives each holder a link so slow that a large object takes two connections.
-func startHolders(t testing.TB) (holders []*holder) {
+func startHolders(t testing.TB) []*holder {
+	return startHoldersWith(t, holderOptions{slowJobTimeout: 200 * time.Millisecond})
+}
+
+// holderOptions has zero values for loopback, no quota of the last holder, no cap on jobs, and the default timeout.
+type holderOptions struct {
+	network        *apitest.Network
+	lastQuotaBytes int64
+	limiter        *inbound.Limiter
+	slowJobTimeout time.Duration
+}
+
+func startHoldersWith(t testing.TB, options holderOptions) (holders []*holder) {
 	ledger, policy := ledgertest.Open(t, archive), archive.Genesis.Policy
 	for index, key := range archive.ServerKeys {
-		storage, err := holdings.New(holdings.Config{DataDirectory: t.TempDir(), ArchiveID: archive.ID, Server: key.Public(), Policy: policy, Ledger: ledger})
+		config := holdings.Config{DataDirectory: t.TempDir(), ArchiveID: archive.ID, Server: key.Public(), Policy: policy, Ledger: ledger}
+		if index == holderCount-1 {
+			config.QuotaBytes = options.lastQuotaBytes
+		}
+		storage, err := holdings.New(config)
 		require.NoError(t, err)
-		uploads := receiver.New(receiver.Config{ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: ledger, Storage: storage, SlowJobTimeout: 200 * time.Millisecond, Fetcher: &relay.Fetcher{
-			ArchiveID: archive.ID, Key: key, HTTPClient: &http.Client{Transport: &http.Transport{}}, GetLink: func() (string, int) { return "", 1 },
+		client := &http.Client{Transport: &http.Transport{DialContext: options.network.DialContext}}
+		uploads := receiver.New(receiver.Config{ArchiveID: archive.ID, Key: key, Policy: policy, Ledger: ledger, Storage: storage, SlowJobTimeout: options.slowJobTimeout, Fetcher: &relay.Fetcher{
+			ArchiveID: archive.ID, Key: key, HTTPClient: client, Inbound: options.limiter, GetLink: func() (string, int) { return "", 1 },
 			FindPeer: func(serverIndex uint32) (download.Mirror, bool) {
 				if serverIndex >= holderCount || holders[serverIndex].isUnknown.Load() {
 					return download.Mirror{}, false
@@ -86,7 +105,9 @@ func startHolders(t testing.TB) (holders []*holder) {
 		routes.HandleFunc(protocol.RelayRoute, func(writer http.ResponseWriter, request *http.Request) {
 			h.source.ServeHTTP(faultyWriter{writer, h, request}, request)
 		})
-		h.Server, holders = httptest.NewServer(routes), append(holders, h)
+		h.Server, holders = options.network.NewServer(routes), append(holders, h)
+		h.Start()
+		h.Client().Transport.(*http.Transport).DialContext = options.network.DialContext
 		t.Cleanup(func() { uploads.Close(); h.CloseClientConnections(); h.Close() })
 	}
 	return holders

@@ -49,6 +49,7 @@ type peer struct {
 type stream struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
+	fetcher   *Fetcher
 	source    *peer
 	body      io.ReadCloser
 	limited   io.Reader
@@ -62,7 +63,7 @@ type stream struct {
 
 // openStream requests ranges. It reports a failure through Read.
 func (f *Fetcher) openStream(ctx context.Context, source *peer, ranges ...protocol.RelayRange) io.ReadCloser {
-	s := &stream{source: source, body: http.NoBody, startTime: time.Now()}
+	s := &stream{fetcher: f, source: source, body: http.NoBody, startTime: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.limited = f.Inbound.LimitReader(s.ctx, readerFunc(s.readBody))
 	for _, requested := range ranges {
@@ -120,6 +121,7 @@ func (s *stream) readBody(buffer []byte) (count int, err error) {
 	}
 	s.remainingBytes -= int64(count)
 	s.source.progress.ReceivedBytes.Add(int64(count))
+	s.fetcher.ReceivedBytes.Add(int64(count))
 	s.source.progressTime.Store(new(time.Now()))
 	return count, nil // The next call repeats an error.
 }
