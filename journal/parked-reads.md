@@ -20,7 +20,7 @@ On a starved machine it never ended: 22% of the reader's profile was the garbage
 | The median read is under 100 ms again | 6.9, 15.1, 7.0 | 4.1, 6.0, 4.1 | |
 | The publish ends | 22.6, 27.5, 19.4 | 17.5, 19.8, 17.5 | |
 | The readers' CPU-seconds during the outage | 9.0, 9.9, 9.2 | 2.8, 2.8, 3.0 | |
-| Failed reads that began during the outage, of 11,000 | 4,037, 7,644, 4,388 | **9,073, 9,370, 8,926** | |
+| Failed reads that began during the outage, of 11,000 | 4,037, 7,644, 4,388 | **9,073, 9,370, 8,976** | |
 
 **Cost.** The last row. A read fails once every server has refused since it began, as before. The overloaded reader was so late with that verdict that half of those reads outlasted the outage.
 
@@ -43,4 +43,4 @@ The servers now get 3.3 of the 4 cores, and use them for the whole 9 s. Half of 
 | The first repair plan and health | 7% |
 | Initializing the program, and opening the ledger and the services | 9% |
 
-Postponing the plan would gain about 0.6 s, and was not built. Each server has 65 ms of CPU time a second here, so the target needs half of all this work gone.
+Postponing the plan would gain about 0.6 s, and was not built. Each server has 55 ms of CPU time a second here, so the target needs half of all this work gone.
