@@ -134,7 +134,7 @@ func trimResumed(jobs []*Job) []*Job {
 func (j *Job) staysParked(now time.Time) bool {
 	if j.isParked && !now.Before(j.parkedUntil) {
 		j.isParked = false
-		if silentSince := j.scheduler.outage.silentSince; !silentSince.After(j.parkedUntil.Add(-maxNotReadyWait)) {
+		if silentSince := j.scheduler.outage.silentSince; !silentSince.After(j.parkedUntil.Add(-maxNotReadyWait)) && j.scheduler.areMostServersDown() {
 			j.coveredSince = silentSince
 		}
 	}
@@ -237,14 +237,32 @@ func (j *Job) updateProber(now time.Time, state State) {
 		return
 	}
 	s.updateOutage(now)
-	if silentSince := s.outage.silentSince; state == Exhausted && !silentSince.IsZero() && j.limitError == nil {
-		for _, job := range group.jobs {
-			if job.isParked && !job.startedAt.After(j.startedAt) {
-				job.isParked, job.coveredSince = false, silentSince
-				job.task.Wake()
-			}
+	silentSince := s.outage.silentSince
+	if state != Exhausted || silentSince.IsZero() {
+		return
+	}
+	isConclusive := j.limitError == nil && s.areMostServersDown()
+	for _, job := range group.jobs {
+		switch {
+		case !job.isParked:
+		case !isConclusive:
+			job.unpark(now)
+		case !job.startedAt.After(j.startedAt):
+			job.isParked, job.coveredSince = false, silentSince
+			job.task.Wake()
 		}
 	}
+}
+
+// areMostServersDown tells an outage from a search that had no answer because it asked few servers.
+func (s *Scheduler) areMostServersDown() bool {
+	downCount := 0
+	for _, known := range s.servers {
+		if known.isDown() {
+			downCount++
+		}
+	}
+	return 2*downCount > len(s.servers)
 }
 
 // leaveOutage is a part of [Job.Close].

@@ -19,7 +19,9 @@ type outageMesh struct {
 	getOutcome func(elapsed time.Duration, url string) Outcome
 	reads      []*outageRead
 	// pending holds the responses of the next step.
-	pending                                 []func()
+	pending []func()
+	// lacksSearch, if set, names the reads whose search finds no further server.
+	lacksSearch                             func(*outageRead) bool
 	pollCount, locateCount, maxRunningCount int
 }
 
@@ -92,7 +94,11 @@ func (m *outageMesh) pollRead(read *outageRead) {
 	}
 	if step.Locate != Listed {
 		m.locateCount++
-		m.pending = append(m.pending, func() { read.job.AddMirrors(step.Locate, map[Stage][]Mirror{Searched: m.mirrors}[step.Locate]) })
+		var located []Mirror
+		if step.Locate == Searched && (m.lacksSearch == nil || !m.lacksSearch(read)) {
+			located = m.mirrors
+		}
+		m.pending = append(m.pending, func() { read.job.AddMirrors(step.Locate, located) })
 	}
 	if step.State == Complete || step.State == Exhausted {
 		read.endedAt = m.now
@@ -147,14 +153,30 @@ func TestWaitingReadsResumeWithTheirHolders(t *testing.T) {
 	}
 }
 
+func failFirstTenServers(_ time.Duration, url string) Outcome {
+	if len(url) == len("http://a0") {
+		return Failed
+	}
+	return Delivered
+}
+
+// A repair that is beyond its search budget asks only a few servers.
+func TestNarrowSearchEndsNoOtherRead(t *testing.T) {
+	m := newOutageMesh(failFirstTenServers)
+	for _, mirror := range m.mirrors {
+		m.UpdateMirror(mirror)
+	}
+	m.startRead(0)
+	searching := m.startRead(0)
+	m.startRead(0)
+	m.lacksSearch = func(read *outageRead) bool { return read != searching }
+	m.run(2*time.Second, 0)
+	requireReadsEnded(t, []*outageRead{searching}, Complete, 2*time.Second)
+}
+
 // The prober's search must not stand for that of another read while servers answer, as in a partition.
 func TestReadsWithoutHoldersSearchWhileOtherServersAnswer(t *testing.T) {
-	m := newOutageMesh(func(_ time.Duration, url string) Outcome {
-		if len(url) == len("http://a0") {
-			return Failed
-		}
-		return Delivered
-	})
+	m := newOutageMesh(failFirstTenServers)
 	for range 3 {
 		for range 20 {
 			m.startRead(0)
