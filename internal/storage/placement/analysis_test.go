@@ -2,7 +2,6 @@ package placement
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -71,14 +70,29 @@ func BenchmarkAnalyzeRandomLoss(b *testing.B) {
 	}
 }
 
-// BenchmarkAnalyzeLossOfFastest takes half of the fast servers, and 15% of all servers, for unusable.
+// computeUnusableShardCount returns the expected number of shards without a usable one among their first copyCount
+// holders, while half of the fast servers, and 15% of all servers, are unusable.
+func computeUnusableShardCount(members *membership.Membership, copyCount int) (unusableCount float64) {
+	table := New(members, shardBits)
+	for shard := range uint32(shardCount) {
+		probability := 1.0
+		for _, index := range table.RankFirst(shard, copyCount) {
+			if members.Servers[index].LinkMbit == referenceFastMbit {
+				probability *= 1 - 0.5*0.85
+			} else {
+				probability *= 0.15
+			}
+		}
+		unusableCount += probability
+	}
+	return unusableCount
+}
+
 func BenchmarkAnalyzeLossOfFastest(b *testing.B) {
 	analyzeVariants(b, "operators=150", buildReferenceMembers(150), func(b *testing.B, members *membership.Membership) {
-		var unusableCount float64
-		for fastCount, fraction := range measureHolderCounts(members, func(server membership.Server) bool { return server.LinkMbit == referenceFastMbit }) {
-			unusableCount += shardCount * fraction * math.Pow(1-0.5*0.85, float64(fastCount)) * math.Pow(0.15, float64(holderCount-fastCount))
+		for copyCount := holderCount; copyCount <= holderCount+2; copyCount++ {
+			b.ReportMetric(computeUnusableShardCount(members, copyCount), fmt.Sprint("unusable-shards-of-", copyCount))
 		}
-		b.ReportMetric(unusableCount, "unusable-shards")
 	})
 }
 
