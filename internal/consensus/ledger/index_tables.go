@@ -68,6 +68,11 @@ func (t *indexTables) writeHashes(ctx context.Context) error {
 // ingestIndex writes the sorted changes and the head in one atomic and durable step.
 func (c *changeList) ingestIndex(ctx context.Context, members *membership.Membership) error {
 	l, db := c.ledger, c.ledger.database
+	// The reader would keep the epoch's batch, which Pebble charges to its cache, and then load a whole filter for each key.
+	// The ingestion waits for this flush anyway.
+	if err := db.pebble.Flush(); err != nil {
+		return err
+	}
 	tables := &tableSet{database: db, directory: c.directory}
 	writer := &indexTables{
 		tables: tables, aliases: tables.newWriter(), exceptions: tables.newWriter(), objects: tables.newWriter(), purges: tables.newWriter(),
