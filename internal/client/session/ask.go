@@ -40,8 +40,6 @@ type AskPlan struct {
 	Waits bool
 	// relayLifetime is set for the lookup of a read that can use the whole file.
 	relayLifetime context.Context
-	// isDistant means that the reader's region probably has no running holder of the file.
-	isDistant bool
 	// Preferred, if set, is asked first, unless the user has named a server.
 	Preferred *download.Mirror
 }

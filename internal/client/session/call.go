@@ -107,7 +107,7 @@ func (c *Client) callQuery(ctx context.Context, target *Server, query []byte, pe
 	}
 	route := protocol.SmallQueryRoute + base64.RawURLEncoding.EncodeToString(query) + "?"
 	if c.mayRelay(pending.Plan, target.Call.Mirror) {
-		return target.Call.GetWithRelay(ctx, pending.Plan.relayLifetime, route+protocol.FormatRelayParameters(selectRelayFetchBytes(c, pending.Plan)), maxBytes)
+		return target.Call.GetWithRelay(ctx, pending.Plan.relayLifetime, route+protocol.FormatRelayParameters(selectRelayFetchBytes(c)), maxBytes)
 	}
 	answer, err = target.Call.Get(ctx, route+parameters, maxBytes)
 	return answer, nil, err

@@ -13,8 +13,8 @@ import (
 
 // selectRelayFetchBytes bounds the unpopular files that a relay fetches. Their bytes are then sent twice, which gains
 // time only in the first read of a client: that has no connection to a holder. See journal/shard-hints.md.
-func selectRelayFetchBytes(c *Client, plan AskPlan) int64 {
-	if plan.isDistant || c.refresher.readCount.Load() <= 1 {
+func selectRelayFetchBytes(c *Client) int64 {
+	if c.refresher.readCount.Load() <= 1 {
 		return schedule.PieceSize
 	}
 	return 0
@@ -36,7 +36,6 @@ func (c *Client) PlanRelay(lifetime context.Context, plan *AskPlan, reference, p
 	key := sha256.Sum256([]byte(reference)) // All readers of a region choose the same cache for it.
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
 		plan.Preferred, region = scheduler.FindRelay(time.Now(), key, likelyHolders), scheduler.Region()
-		plan.isDistant = len(likelyHolders) > 0 && !scheduler.HasNearHolder(time.Now(), likelyHolders)
 	})
 	if plan.Preferred == nil {
 		plan.relayLifetime = nil

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"slices"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
@@ -58,14 +57,6 @@ func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mir
 		}
 	}
 	return best
-}
-
-// HasNearHolder reports whether one of holders is in the reader's region, verified, healthy and no suspect.
-func (s *Scheduler) HasNearHolder(now time.Time, holders []Mirror) bool {
-	region := s.Region()
-	return slices.ContainsFunc(holders, func(holder Mirror) bool {
-		return holder.Region == region && holder.Verified && s.suspects.isReliable(now, s.findServer(&holder))
-	})
 }
 
 func predictRelayTime(now time.Time, s *Scheduler, source *server) time.Duration {
