@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,17 +24,20 @@ const (
 	// hintRetryDelay follows a request that has brought no table, in at most maxEmptyAnswerBytes.
 	hintRetryDelay      = 5 * time.Second
 	maxEmptyAnswerBytes = 1 << 10
+	// maxHintFetchCount tables are requested at once, so that a paused server delays only its own.
+	maxHintFetchCount = 3
 	// hintBuildDuration is how long a server may take to build a table before it counts as late.
 	hintBuildDuration = 5 * time.Second
 )
 
 // shardHints holds the [shardhint.Table] of each subtree in which the client has looked up a file.
-// It fetches one at a time, and no read waits for that. See journal/shard-hints.md.
+// It fetches them in the background, and no read waits for that. See journal/shard-hints.md.
 type shardHints struct {
 	mutex sync.Mutex
 	// tables is indexed by the first path of a subtree.
-	tables     map[string]hintTable
-	isFetching bool
+	tables map[string]hintTable
+	// fetchingPaths has the first paths of the tables that are being fetched.
+	fetchingPaths []string
 }
 
 type hintTable struct {
@@ -65,7 +69,7 @@ func (h *shardHints) findTable(firstPath string) (_ shardhint.Table, needsFetch 
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now, known := time.Now(), h.tables[firstPath]
-	if h.isFetching || now.Before(known.expiresAt) {
+	if now.Before(known.expiresAt) || len(h.fetchingPaths) == maxHintFetchCount || slices.Contains(h.fetchingPaths, firstPath) {
 		return known.Table, false
 	}
 	maps.DeleteFunc(h.tables, func(_ string, table hintTable) bool { return !now.Before(table.expiresAt) })
@@ -73,8 +77,10 @@ func (h *shardHints) findTable(firstPath string) (_ shardhint.Table, needsFetch 
 	for path, table := range h.tables {
 		byteCount += len(path) + table.receivedBytes + hintOverheadBytes
 	}
-	h.isFetching = byteCount < maxHintBytes
-	return known.Table, h.isFetching
+	if needsFetch = byteCount+len(h.fetchingPaths)*shardhint.MaxTableBytes < maxHintBytes; needsFetch {
+		h.fetchingPaths = append(h.fetchingPaths, firstPath)
+	}
+	return known.Table, needsFetch
 }
 
 func (h *shardHints) finishFetch(firstPath string, table hintTable) {
@@ -88,14 +94,15 @@ func (h *shardHints) finishFetch(firstPath string, table hintTable) {
 		h.tables = map[string]hintTable{}
 	}
 	table.expiresAt = time.Now().Add(lifetime)
-	h.tables[firstPath], h.isFetching = table, false
+	h.tables[firstPath] = table
+	h.fetchingPaths = slices.DeleteFunc(h.fetchingPaths, func(path string) bool { return path == firstPath })
 }
 
 // fetchHintTable returns no slots after a failure. All readers of a region ask the same cache and no other, so only that builds the table.
 func fetchHintTable(ctx context.Context, c *Client, firstPath string) hintTable {
 	var source *download.Mirror
 	c.Downloader.UseScheduler(func(scheduler *schedule.Scheduler) {
-		source = scheduler.FindRelay(time.Now(), sha256.Sum256([]byte(firstPath)), nil)
+		source = scheduler.FindHintSource(time.Now(), sha256.Sum256([]byte(firstPath)))
 	})
 	if source == nil {
 		return hintTable{}

@@ -13,6 +13,8 @@ const (
 	minBacklogDelay = 100 * time.Millisecond
 	// A relay ranks behind at most maxSkippedSuspectCount suspects, or one cache could report all others and attract every read.
 	maxSkippedSuspectCount = 2
+	// At least minHintSourceCount caches share the tables of shard hints, since each builds few at once.
+	minHintSourceCount = 4
 )
 
 // cacheTimeFactors multiply the predictions of the best-ranked caches. The first may have to fetch the file.
@@ -23,7 +25,22 @@ var cacheTimeFactors = [...]time.Duration{2, 16}
 // one of likelyHolders, or a usable cache that ranks first for key. A distant server would delay a large file's lookup.
 //
 // A reader with a backlog gets nil, since relayed bytes arrive before their job is admitted.
-func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mirror) (best *Mirror) {
+func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mirror) *Mirror {
+	return s.selectRelay(now, key, s.spreads.caches[s.Region()], likelyHolders)
+}
+
+// FindHintSource is [Scheduler.FindRelay] among the fastest quarter of the caches and those that are as fast. All readers
+// of a region ask one source for a table of shard hints, which takes a slower link several seconds if they start together.
+func (s *Scheduler) FindHintSource(now time.Time, key content.ID) *Mirror {
+	caches := s.spreads.caches[s.Region()]
+	count := min(max(len(caches)/4, minHintSourceCount), len(caches))
+	for count < len(caches) && caches[count].LinkMbit == caches[count-1].LinkMbit {
+		count++
+	}
+	return s.selectRelay(now, key, caches[:count], nil)
+}
+
+func (s *Scheduler) selectRelay(now time.Time, key content.ID, caches, likelyHolders []Mirror) (best *Mirror) {
 	if waiting := s.queue.small.waiting; len(waiting) > 0 && now.Sub(waiting[0].startedAt) > minBacklogDelay {
 		return nil
 	}
@@ -32,7 +49,7 @@ func (s *Scheduler) FindRelay(now time.Time, key content.ID, likelyHolders []Mir
 	}
 	bestTime, region := never, s.Region()
 	factors, suspectCount := cacheTimeFactors[:], 0
-	for cache := range RankCaches(s.spreads.caches[region], key, 0) {
+	for cache := range RankCaches(caches, key, 0) {
 		if !isUsable(cache) {
 			if source := s.findServer(cache); source.isHealthy(now) && s.suspects.isSuspect(now, source) {
 				suspectCount++

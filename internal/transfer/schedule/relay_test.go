@@ -50,3 +50,26 @@ func TestReaderWithABacklogHasNoRelay(t *testing.T) {
 		t.Errorf("FindRelay = %+v, expected nil", actual)
 	}
 }
+
+func TestShardHintsComeFromTheFastestCaches(t *testing.T) {
+	const fastCount, fastLinkMbit = 12, 2000
+	f, caches := newFixture(), newMirrors("eu", 40)
+	for index := range fastCount {
+		caches[3*index].LinkMbit = fastLinkMbit
+	}
+	f.AssumeRoundTrip("eu", testRoundTrip)
+	if actual := f.FindHintSource(f.now, content.ID{}); actual != nil {
+		t.Errorf("FindHintSource = %+v without caches, expected nil", actual)
+	}
+	f.SetCaches(SelectCaches(caches))
+	sourceURLs := map[string]bool{}
+	for key := range byte(255) {
+		source := f.FindHintSource(f.now, content.ID{31: key})
+		if sourceURLs[source.URL] = true; source.LinkMbit != fastLinkMbit {
+			t.Fatalf("key=%d: linkMbit=%d, expected %d", key, source.LinkMbit, fastLinkMbit)
+		}
+	}
+	if len(sourceURLs) != fastCount {
+		t.Errorf("sourceCount=%d, expected %d", len(sourceURLs), fastCount)
+	}
+}
