@@ -179,4 +179,6 @@ A model ran every other package once, at a low priority beside other work. No te
 | `PromisesHoldUnderFaults` | Writes took 20 to 60 s, and the file of the cache probe was never saved, so one promise was not exercised | None |
 | `P6Sampling…`, `AFileThatDoesNotFit…`, `PythonReads…`, `TheDemo…`, `ReadersSeeAllOrNone…` | Four exceeded a deadline, and the demo exited with code 1 | None. Not traced |
 
+`ArchiveAdoptsRegionsUnderReadLoad` failed too, with a holder too few, two further failures of the relay check and one verdict of `false_verdicts` against an honest server. Those were not traced.
+
 **Left.** Accelerated meshes of real processes need more CPU than they got there.

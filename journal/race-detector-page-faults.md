@@ -41,3 +41,8 @@ At a load average of 100 to 600, a run before the change had 4 failures and was 
   Most of the difference is in `RecheckKeepsTheLimitOfAnOffer`, whose servers now scan the locations of one content with thousands of paths: 13 and 25 s. New tests add 40 s.
 - **A limiter that the tests' servers share.** The process was not waiting: it was spinning in the kernel.
 - **Other packages starve this one.** Running it alone gave it more cores, and CI still failed.
+
+## Margin
+
+With this setting and [its timing tests in virtual time](intermittent-failures.md), the package passed once in 192 s with the order that had failed. It was confined to 8 shared cores with 32 parallel tests,
+while the machine's load average fell from 740 to 100.

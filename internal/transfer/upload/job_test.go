@@ -298,3 +298,20 @@ func TestWaitingForJobsDoesNotLowerTheRateThatTheyNeed(t *testing.T) {
 type roundTripFunc func(*http.Request) (*http.Response, error)
 
 func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestJobDoesNotLagAtTheInstantOfAnotherReceipt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 4 * time.Second
+		var jobs pace
+		for range 3 {
+			jobs.addJob()
+		}
+		jobs.recordJob(duration)
+		for index, expected := range []bool{false, true} {
+			if actual := jobs.isSlowerThanOtherJobs(duration + time.Duration(index)*sampleInterval); actual != expected {
+				t.Errorf("isSlowerThanOtherJobs = %t after intervalCount=%d, expected %t", actual, index, expected)
+			}
+			time.Sleep(sampleInterval)
+		}
+	})
+}

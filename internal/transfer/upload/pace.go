@@ -31,6 +31,8 @@ type pace struct {
 	// jobCount jobs have started. jobDurations, which is sorted, has those with a receipt.
 	jobCount     int
 	jobDurations []time.Duration
+	// jobReceiptTimes is sorted too.
+	jobReceiptTimes []time.Time
 }
 
 func insertSorted[T cmp.Ordered](values []T, value T) []T {
@@ -58,15 +60,18 @@ func (p *pace) recordJob(duration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.jobDurations = insertSorted(p.jobDurations, duration)
+	p.jobReceiptTimes = append(p.jobReceiptTimes, time.Now())
 }
 
-// isSlowerThanOtherJobs reports whether a third of the jobs have a receipt, or duration is twice their median.
+// isSlowerThanOtherJobs reports whether a third of the jobs have had a receipt for sampleInterval, or duration is twice their median.
+// Equally fast jobs do not end at the same instant, so a more recent receipt shows no lag.
 // When all jobs are slow, the servers are busy, and further copies would only add to the load.
 func (p *pace) isSlowerThanOtherJobs(duration time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	receiptCount := len(p.jobDurations)
-	return receiptCount > 0 && (3*receiptCount >= p.jobCount || duration > 2*p.jobDurations[receiptCount/2])
+	receiptCount, thirdIndex := len(p.jobDurations), max(0, p.jobCount-1)/3
+	hasThirdEnded := thirdIndex < receiptCount && time.Since(p.jobReceiptTimes[thirdIndex]) >= sampleInterval
+	return hasThirdEnded || (receiptCount > 0 && duration > 2*p.jobDurations[receiptCount/2])
 }
 
 // computeStallTimeout stretches timeout by the pace of the other holders. When all of them are
