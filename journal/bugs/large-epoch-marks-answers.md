@@ -10,6 +10,7 @@
 | A server that was still storing held each later client for 1 to 3 s before its 503, and handed out the parent's last certificate until it ended | It refuses at once, a second before that end | `TestSlowServerHandsOutNoEndingCertificate`, `TestServerThatStoresALargeEpochRefusesALaterClientWithoutAPoll` |
 | A voter that was still storing answered probes, so its round timed out, and the next timeout grew | A probe of an upcoming proposer waits for the store | `TestProposersThatStillStoreAnEpochAreSkipped` |
 | Messages announce an epoch before it is stored. The request for it was refused, the snapshot after that proved nothing, and the peer's operator was backed off | That request waits for the store | `TestEpochThatIsAnnouncedDuringItsStoreIsServedAfterIt` |
+| A server over two epochs behind imported pages. For a commit that costs 26 µs a file, against 9 for its replay, so it fell further behind | It replays epochs that have committed more than they have staged | `TestLaggingServerReplaysTheCommitOfAStage` |
 
 The run's data cannot tell the shares of the first two causes apart.
 

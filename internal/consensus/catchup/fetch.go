@@ -25,6 +25,8 @@ const (
 	// A gap of minReplayedEpochCount is always closed with change sets.
 	maxReplayedVoteCount  = 64
 	minReplayedEpochCount = 2
+	// epochReplayCost is the number of committed operations whose replay saves what a further certificate and sync cost.
+	epochReplayCost = 256
 	// callTimeout bounds a call for an epoch or a snapshot: 4 MiB at about 1 Mbit/s.
 	callTimeout = 40 * time.Second
 	// firstPageTimeout is the first timeout for a batch of pages. It doubles each time it expires.
@@ -46,14 +48,38 @@ var errNoProof = errors.New("the answer proves no epoch")
 // fetchNewerEpoch moves the ledger past state with the help of claim.peer, and names the means.
 func (s *Service) fetchNewerEpoch(ctx context.Context, state *ledger.State, claim hint) (string, error) {
 	maxGap := min(max(maxReplayedVoteCount/len(state.Voters), minReplayedEpochCount), maxReplayedEpochCount)
-	if claim.epoch-state.Header.Epoch <= uint64(maxGap) && state.Header.Epoch >= s.anchor.Get().Checkpoint.Header.Epoch {
-		err := s.fetchNextEpoch(ctx, state, claim.peer)
-		// A peer that imported the epoch has no change set for it, but has its pages.
-		if _, isRefused := errors.AsType[*transport.RemoteError](err); !isRefused {
+	mayReplay := state.Header.Epoch >= s.anchor.Get().Checkpoint.Header.Epoch
+	if mayReplay && claim.epoch-state.Header.Epoch <= uint64(maxGap) {
+		if err := s.fetchNextEpoch(ctx, state, claim.peer); !isRefusal(err) {
+			return "change_set", err
+		}
+		mayReplay = false
+	}
+	own := s.buildPosition(state)
+	snapshot, err := s.fetchDescendant(ctx, state, own, claim.peer)
+	if err != nil {
+		return "tree", err
+	}
+	if latest := snapshot.Chain.Latest.Header; mayReplay && isReplayCheaper(state.Header, latest) {
+		s.recordCertifiedHeader(latest, claim.peer)
+		if err := s.fetchNextEpoch(ctx, state, claim.peer); !isRefusal(err) {
 			return "change_set", err
 		}
 	}
-	return "tree", s.importSnapshot(ctx, state, s.buildPosition(state), claim.peer)
+	return "tree", s.importDescendant(ctx, state, own, claim.peer, snapshot)
+}
+
+// isRefusal reports whether a peer lacks a change set. One that imported the epoch still has its pages.
+func isRefusal(err error) bool {
+	_, isRemote := errors.AsType[*transport.RemoteError](err)
+	return isRemote
+}
+
+// isReplayCheaper reports whether the epochs up to latest have committed more than they have staged. An import of a
+// commit takes three times the CPU time of its replay, so a server that imported each would fall further behind.
+func isReplayCheaper(own, latest certificate.Header) bool {
+	gap := latest.Epoch - own.Epoch
+	return gap <= ledger.RecentSetCount && own.StagedCount >= latest.StagedCount+gap*epochReplayCost
 }
 
 func (s *Service) fetchNextEpoch(ctx context.Context, state *ledger.State, peer signing.PublicKey) error {
@@ -86,11 +112,16 @@ func (s *Service) importSnapshot(ctx context.Context, state *ledger.State, own c
 	if err != nil {
 		return err
 	}
+	return s.importDescendant(ctx, state, own, peer, snapshot)
+}
+
+// importDescendant takes a result of fetchDescendant.
+func (s *Service) importDescendant(ctx context.Context, state *ledger.State, own certificate.Position, peer signing.PublicKey, snapshot snapshotResponse) error {
 	s.importCount.Add(1)
 	defer s.importCount.Add(-1)
 	s.recordCertifiedHeader(snapshot.Chain.Latest.Header, peer) // The ledger may be far behind, so no read may take it for the newest.
 	startedAt, source := time.Now(), &pageFetcher{service: s, peer: peer, timeout: firstPageTimeout, hedgePeers: s.pickPeers(maxPageSourceCount)}
-	err = s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch, source.fetchHashes)
+	err := s.ledger.Import(ctx, snapshot.Chain, snapshot.Members, source.fetch, source.fetchHashes)
 	// The chain proves a fork only to the voters of state, which a concurrent commit may have replaced.
 	if errors.Is(err, ledger.ErrNotDescendant) && s.ledger.Current() == state {
 		own = s.buildLedgerPosition(state)

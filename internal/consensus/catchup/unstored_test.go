@@ -1,11 +1,14 @@
 package catchup
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/consensus/ledger/ledgertest"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset/changesettest"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
 )
 
@@ -48,5 +51,26 @@ func TestEpochThatIsAnnouncedDuringItsStoreIsServedAfterIt(t *testing.T) {
 				t.Errorf("storeDuration=%v: fetchNewerEpoch = %s, %v, expected change_set", storeDuration, means, err)
 			}
 		})
+	}
+}
+
+func TestLaggingServerReplaysTheCommitOfAStage(t *testing.T) {
+	const gap = maxReplayedEpochCount + 2
+	for fileCount, expected := range map[int]string{10: "tree", gap * epochReplayCost: "change_set"} {
+		mesh, source, lagging := newMesh(t), ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+		var operations []changeset.Operation
+		for index := range fileCount {
+			operations = append(operations, changesettest.Add(fmt.Sprint("staged/", index), fmt.Append(nil, index)))
+		}
+		source.Followers = append(source.Followers, lagging.Ledger)
+		commit := source.Stage("stage", operations...)
+		source.Followers = nil
+		source.Advance(source.SignStageChange(commit))
+		advanceEpochs(source, gap-1)
+		peer, follower := joinServer(t, mesh, 0, source, nil), joinServer(t, mesh, 1, lagging, nil)
+		actual, err := follower.fetchNewerEpoch(t.Context(), lagging.Current(), hint{peer: peer.self, epoch: peer.getEpoch()})
+		if actual != expected || err != nil || lagging.Current().Header.FileCount != uint64(fileCount) {
+			t.Errorf("fileCount=%d: fetchNewerEpoch = %s, %v with header=%+v, expected %s and those files", fileCount, actual, err, lagging.Current().Header, expected)
+		}
 	}
 }
