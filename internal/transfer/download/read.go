@@ -245,6 +245,7 @@ func (r *read) writePiece(ctx context.Context, current readAhead) (err error) {
 	if current.done != nil {
 		err = <-current.done
 	} else {
+		current.output, current.outputBytes = r.writeGroups, maxReadSize
 		err = current.fetch(ctx)
 	}
 	if err != nil {

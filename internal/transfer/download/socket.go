@@ -12,7 +12,7 @@ import (
 // See journal/reader-wake-ups.md.
 const (
 	// maxCoalescingDelay bounds the time for which the scheduler does not learn of bytes that have arrived.
-	maxCoalescingDelay = 25 * time.Millisecond
+	maxCoalescingDelay = 10 * time.Millisecond
 	// minCoalescingBytes are read as they arrive after each maxCoalescingDelay, so that a slow response needs few timers.
 	minCoalescingBytes = 2 * content.GroupSize
 	// Unread bytes may occupy one part in receiveBufferDivisor of the receive buffer, so that they do not close the TCP window.
