@@ -38,6 +38,7 @@ With HTTPS at an MTU of 1,500, AES-GCM adds 0.35 ms at each end. The server lose
 
 92beb4e3 has the last two. They ran twice beside the unchanged code, with 12 servers, and gained at most 2 ms at the median. The low-water mark hides a response's progress from the scheduler,
 which moves slow transfers by it. Raw calls lose the race detector's view of sockets. Neither should add capacity, since a saturated reader seldom sleeps.
+[Both were later kept](reader-wake-ups.md), with the progress and the race detector's view restored.
 
 ## Small reads
 

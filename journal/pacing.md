@@ -74,7 +74,7 @@ ranked just ahead of its equals. With both corrected, 19 are admitted in the fir
 
 `rawio` made socket calls, and reads of cached pages, without telling Go's scheduler. It saved CPU on an idle loopback mesh. But
 its test for cached pages did not rule out a wait. With a stored file linked into a paused `bindfs` mount, reads of it made 3b09a2e stop
-answering `/healthz`. Now only those reads wait. The linter forbids raw calls.
+answering `/healthz`. Now only those reads wait. The linter forbids raw calls, [except on a reader's sockets](reader-wake-ups.md).
 
 ## False estimates
 

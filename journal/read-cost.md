@@ -71,7 +71,7 @@ A read cost about 1.7 times what it did in 3b09a2e. This profile is of 39e945f: 
 | Admission and pacing | 3% | | |
 | Lookups, with the relay | 1% | | |
 
-So most of the cost is waking threads. 3b09a2e avoided the monitor thread with raw system calls, which stop the whole process when they block. They stay out.
+So most of the cost is waking threads. 3b09a2e avoided the monitor thread with raw system calls, which stop the whole process when they block. They stay out, [except on a reader's sockets](reader-wake-ups.md).
 
 The builds below ran at the same time on the same 4 cores of a heavily loaded machine, each with 15 servers and 1,000 reads/s, three times. Microseconds for each read:
 
