@@ -182,3 +182,8 @@ A model ran every other package once, at a low priority beside other work. No te
 `ArchiveAdoptsRegionsUnderReadLoad` failed too, with a holder too few, two further failures of the relay check and one verdict of `false_verdicts` against an honest server. Those were not traced.
 
 **Left.** Accelerated meshes of real processes need more CPU than they got there.
+
+## A count that was read too early
+
+`TestEachPieceIsCountedOnceWhateverTheMirrorsDo` of `download` counted 19 of 20 spans in 1 of 262 runs, and once before that. Inferred: a hedge had ended the last read before the silent mirror's handler ran.
+The test now waits until every goroutine is blocked before it compares the same counts, and failed 0 of 1,689 runs.

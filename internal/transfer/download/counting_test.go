@@ -49,6 +49,7 @@ func TestEachPieceIsCountedOnceWhateverTheMirrorsDo(t *testing.T) {
 						}
 					}
 				}
+				synctest.Wait() // A mirror may not have read the last request yet.
 				if faultCount := first.requestCount.Load() + second.requestCount.Load(); actual.Load() != int64(len(objects)) || faultCount == 0 {
 					t.Errorf("%s, isBatched=%v: spanCount=%d after faultCount=%d, expected %d", name, isBatched, actual.Load(), faultCount, len(objects))
 				}
