@@ -51,6 +51,21 @@ func writeAliases(writer keyWriter, record ObjectRecord, locations []location) {
 	}
 }
 
+// aliasCursor finds the objects with an alias among ascending IDs. It reads the database only when it has passed one, and most have none.
+type aliasCursor struct {
+	// next is the first alias key that is not before the last ID, or the end of the prefix. It is nil before the first.
+	next []byte
+}
+
+func (c *aliasCursor) hasAlias(db *database, id content.ID) (_ bool, err error) {
+	start := makeHashKey(aliasPrefix, id)
+	if bytes.Compare(c.next, start) < 0 {
+		c.next = makePrefixEnd(aliasPrefix)
+		err = db.scan(start, makePrefixEnd(aliasPrefix), func(key, _ []byte) (bool, error) { c.next = bytes.Clone(key); return false, nil })
+	}
+	return bytes.HasPrefix(c.next, start), err
+}
+
 // scanAliases calls visit for each alias of id until it returns false: the live versions in
 // descending order of path, and then the superseded ones, newest first.
 func (l *Ledger) scanAliases(id content.ID, visit func(location) bool) error {

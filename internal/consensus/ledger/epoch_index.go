@@ -124,7 +124,7 @@ func (c *changeList) addImport(entries *changeSorter) error {
 }
 
 func (c *changeList) scanEntries(visit func(manifest.Entry)) error {
-	tree := manifest.Tree{Root: c.update.target.ManifestRoot, Source: c.pages}
+	tree := manifest.Tree{Root: c.update.target.ManifestRoot, Source: manifest.NewReadAhead(c.pages, c.update.base.Epoch)}
 	return tree.ScanChanged("", manifest.Key{}, c.update.base.Epoch, func(entry manifest.Entry) bool { visit(entry); return true })
 }
 

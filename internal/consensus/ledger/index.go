@@ -43,6 +43,7 @@ type indexUpdate struct {
 	baseStages *stageNumbers
 	stages     stageNumbers
 	exceptions exceptionSet
+	aliases    aliasCursor
 	// These are reused for each object.
 	key, value []byte
 	entries    []manifest.Entry
@@ -207,7 +208,7 @@ func (l *Ledger) updateObject(reader *hashReader, writer keyWriter, update *inde
 	update.entries = record.applyStaged(update.entries[:0], changed)
 	var unchanged []location
 	if err == nil && prior.isPublished() && prior.IsLive() {
-		unchanged, err = l.removeChangedAliases(writer, prior.ObjectRecord, update.entries, update.base.Epoch)
+		unchanged, err = l.removeChangedAliases(writer, prior.ObjectRecord, update.entries, update)
 	}
 	if !prior.exists() {
 		reader.filter.add(id[:])
@@ -219,10 +220,10 @@ func (l *Ledger) updateObject(reader *hashReader, writer keyWriter, update *inde
 	return err
 }
 
-// removeChangedAliases deletes the aliases that the entries of changed had in baseEpoch. It returns
+// removeChangedAliases deletes the aliases that the entries of changed had in update.base. It returns
 // the location of at most one unchanged readable version, which then has no alias either.
-func (l *Ledger) removeChangedAliases(writes keyWriter, prior ObjectRecord, changed []manifest.Entry, baseEpoch uint64) ([]location, error) {
-	id, isChanged := prior.Object.ID, map[location]bool{}
+func (l *Ledger) removeChangedAliases(writes keyWriter, prior ObjectRecord, changed []manifest.Entry, update *indexUpdate) ([]location, error) {
+	id, isChanged, baseEpoch := prior.Object.ID, map[location]bool{}, update.base.Epoch
 	for _, entry := range changed {
 		wasReadable := entry.IsLiveAt(baseEpoch) || (entry.StoredEpoch() <= baseEpoch && (!entry.IsRetired() || baseEpoch < entry.RetiredEpoch))
 		if alias := locateEntry(entry, baseEpoch); wasReadable {
@@ -234,6 +235,9 @@ func (l *Ledger) removeChangedAliases(writes keyWriter, prior ObjectRecord, chan
 	}
 	if !isChanged[prior.location()] {
 		return []location{prior.location()}, nil
+	}
+	if hasAlias, err := update.aliases.hasAlias(l.database, id); !hasAlias {
+		return nil, err
 	}
 	// Promote the last alias: a tree is retired in ascending order, so that one stays live longest.
 	var promoted []location

@@ -88,22 +88,7 @@ func (c *pageCache) Page(hash signing.Hash) (*manifest.Page, error) {
 
 // Pages implements [manifest.BatchSource].
 func (c *pageCache) Pages(hashes []signing.Hash) ([]*manifest.Page, error) {
-	pages, missing := make([]*manifest.Page, len(hashes)), make([]signing.Hash, 0, len(hashes))
-	for index, hash := range hashes {
-		if pages[index] = c.bulk.findPage(hash); pages[index] == nil {
-			missing = append(missing, hash)
-		}
-	}
-	stored, err := c.stored.findPages(missing)
-	for index := 0; index < len(pages) && err == nil; index++ {
-		if pages[index] != nil {
-			continue
-		}
-		if pages[index], stored = stored[0], stored[1:]; pages[index] == nil {
-			err = &manifest.MissingPageError{Hash: hashes[index]}
-		}
-	}
-	return pages, err
+	return manifest.LoadMissingPages(hashes, c.bulk.findPage, c.stored.findPages)
 }
 
 func (c *pageCache) add(pages ...*manifest.Page) {

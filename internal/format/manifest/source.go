@@ -30,6 +30,26 @@ func LoadPages(source PageSource, hashes []signing.Hash) (pages []*Page, err err
 	return pages, err
 }
 
+// LoadMissingPages returns the result of find for each of hashes, or else its page from one call of load.
+func LoadMissingPages(hashes []signing.Hash, find func(signing.Hash) *Page, load func([]signing.Hash) ([]*Page, error)) ([]*Page, error) {
+	pages, missing := make([]*Page, len(hashes)), []signing.Hash(nil)
+	for index, hash := range hashes {
+		if pages[index] = find(hash); pages[index] == nil {
+			missing = append(missing, hash)
+		}
+	}
+	loaded, err := load(missing)
+	for index := 0; index < len(pages) && err == nil; index++ {
+		if pages[index] != nil {
+			continue
+		}
+		if pages[index], loaded = loaded[0], loaded[1:]; pages[index] == nil {
+			err = &MissingPageError{hashes[index]}
+		}
+	}
+	return pages, err
+}
+
 // ErrMissingPage matches every [*MissingPageError].
 var ErrMissingPage = errors.New("missing manifest page")
 
@@ -83,6 +103,12 @@ func (p LayeredPages) Page(hash signing.Hash) (*Page, error) {
 		return page, nil
 	}
 	return p.Source.Page(hash)
+}
+
+// Pages implements [BatchSource].
+func (p LayeredPages) Pages(hashes []signing.Hash) ([]*Page, error) {
+	find := func(hash signing.Hash) *Page { return p.Added[hash] }
+	return LoadMissingPages(hashes, find, func(missing []signing.Hash) ([]*Page, error) { return LoadPages(p.Source, missing) })
 }
 
 // Recorder is a [PageSource] that remembers the pages read through it. After some queries, they
