@@ -161,6 +161,21 @@ func TestCommitRewritesOnlyTheRecordsOfObjectsThatWereNotNew(t *testing.T) {
 	}
 }
 
+func TestImportTellsACommitFromAnEarlierPublicationOfOneOfItsFiles(t *testing.T) {
+	source, importer := ledgertest.Open(t, archive), ledgertest.Open(t, archive)
+	importer.SetMinImpliedCount(1)
+	operations, removal := listPuts(source, "", 3), newBatch("name")
+	source.Stage("name", operations[0])
+	commit := source.Stage("name", operations[1:]...)
+	require.NoError(t, importFrom(t.Context(), importer.Ledger, source.Ledger, fetchFrom(source.Ledger)))
+	removal.Removed = []manifest.Key{operations[0].PriorKey()}
+	source.Advance(source.SignStageChange(removal))
+	source.Apply(operations[0])
+	source.Advance(source.SignStageChange(commit))
+	require.NoError(t, importFrom(t.Context(), importer.Ledger, source.Ledger, fetchFrom(source.Ledger)))
+	require.NoError(t, verifyIndex(t, importer.Ledger))
+}
+
 func TestEarlierReleaseRefusesALedgerWithPendingRecords(t *testing.T) {
 	path := t.TempDir() + "/ledger"
 	l := ledgertest.OpenDirectory(t, archive, path, ledger.Options{})
