@@ -15,7 +15,7 @@ const retentionEpochDivisor = 4
 type deletionRequest struct {
 	// isLive means that the archive has the object, and other servers hold it.
 	isLive bool
-	// retiredEpoch is that of the object's last retirement, or 0.
+	// retiredEpoch is that of the last retirement of a version with the object, or 0.
 	retiredEpoch uint64
 	// purgeEpoch is that of the purge that is in effect, or 0.
 	purgeEpoch uint64
@@ -54,8 +54,9 @@ func (e *environment) guardDeletion(isUnused func(content.ID) (bool, error), che
 			return false, err
 		}
 		record, isKnown, err := e.config.Ledger.LookupID(id)
-		request := deletionRequest{
-			isLive: isKnown && record.IsLive(), retiredEpoch: record.RetiredEpoch, purgeEpoch: e.config.Ledger.Current().FindPurgeEpoch(record), checksLaterPins: checksLaterPins,
+		request := deletionRequest{isLive: isKnown && record.IsLive(), purgeEpoch: e.config.Ledger.Current().FindPurgeEpoch(record), checksLaterPins: checksLaterPins}
+		if record.Path != "" { // The end of a stage retires no version, and a lost history may have committed that stage.
+			request.retiredEpoch = record.RetiredEpoch
 		}
 		return err == nil && e.mayDelete(request), err
 	}

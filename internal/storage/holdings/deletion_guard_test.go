@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/attestation"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/changeset"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/content"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/membership"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/testing/require"
@@ -104,6 +105,31 @@ func TestLostUploadStaysWhileAnotherServerMayMergeIt(t *testing.T) {
 		isPending.Store(false)
 		require.NoError(t, h.Collect(t.Context()))
 		require.Equal(t, "isStored after the merge", h.isStored(object), false)
+	})
+}
+
+// The recovery reopens a stage whose commit it loses, and the new generation discards that stage.
+func TestDiscardedObjectStaysWhileAnotherServerMayMergeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, func(policy *membership.Policy) { policy.RetentionPeriod = time.Second })
+		object := h.newObjects(1, 100)[0]
+		h.ledger.Stage("stage", changeset.Operation{Kind: changeset.Add, Path: "file", Object: object})
+		h.startGeneration()
+		h.ledger.Advance(h.ledger.SignStageChange(changeset.StageChange{Action: changeset.StageDiscard, Name: "stage"}))
+		var isPending atomic.Bool
+		h.config.IsMergePending = isPending.Load
+		h.certifyIdleEpochs()
+		time.Sleep(3 * time.Second)
+		h.start().collectExpiredPins()
+		record, _, err := h.ledger.LookupID(object.ID)
+		require.NoError(t, err)
+		for _, expected := range []bool{false, true} {
+			isPending.Store(!expected)
+			isExpired, err := h.IsPastRetention(record)
+			if err != nil || isExpired != expected {
+				t.Errorf("isPending=%t: IsPastRetention = %t, %v; expected %t", isPending.Load(), isExpired, err, expected)
+			}
+		}
 	})
 }
 
