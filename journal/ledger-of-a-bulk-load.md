@@ -63,6 +63,14 @@ No certified rule has changed: the benchmark's epochs were built before the firs
 - **The block cache was empty [a third time](separate-machines.md#bulk-publish-200-servers-on-50-machines).** One iterator for the whole merge kept the epoch's batch charged to it, and a commit of 250,000 replacements took 44 s.
   The load of new files did not show that, since it has no lookups at a commit. The merge now follows the flush.
 
+## The wait of a commit
+
+In the second load on 600 servers, 22 to 49 s passed from a stage's last batch to the end of its command, although successive commits ended 5 to 18 s apart. A pool is ordered by the last valid epoch,
+so a commit followed every batch that was drafted before it. Eight publishers have at least 32 submitted, and that mesh certified about 1.3 a second, which makes 25 s. The first commit took 33.5 s.
+That is an inference from the code and those rates: no log has the time at which a commit reached a pool.
+
+A commit now passes large publications, but no older small one, and other changes still get the epoch after it. The load as a whole is no shorter. This was not run on 600 servers.
+
 ## Costs
 
 - b6a80594 refuses a ledger that has numbered a stage. A stage that it began is committed by rewriting each record. Both were run with real servers.

@@ -110,7 +110,7 @@ func (a *application) selectChanges(targetBytes int) []changeset.Change {
 	if a.followsStageEnd && slices.ContainsFunc(entries, func(entry *poolEntry) bool { return !entry.endsStage }) {
 		entries = slices.DeleteFunc(slices.Clone(entries), func(entry *poolEntry) bool { return entry.endsStage })
 	}
-	return listOldestChanges(entries, targetBytes)
+	return listOldestChanges(promoteStageEnd(entries), targetBytes)
 }
 
 func (a *application) BuildProposal(allowEmpty bool, targetBytes int) (certificate.Header, []byte, error) {

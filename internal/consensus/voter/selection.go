@@ -40,6 +40,20 @@ func (e *poolEntry) classify(members *membership.Membership) {
 	}
 }
 
+// promoteStageEnd moves the end of a stage before the large publications, unless a small one is older.
+// Its command has already waited behind those of others with each of its batches.
+func promoteStageEnd(entries []*poolEntry) []*poolEntry {
+	isPublication := func(entry *poolEntry) bool { return entry.priority == priorityPublication }
+	index := slices.IndexFunc(entries, func(entry *poolEntry) bool {
+		return isPublication(entry) && (entry.endsStage || entry.byteCount <= epoch.MaxInlineBytes)
+	})
+	if index < 0 || !entries[index].endsStage {
+		return entries
+	}
+	first := slices.IndexFunc(entries, isPublication)
+	return slices.Concat(entries[:first], entries[index:index+1], entries[first:index], entries[index+1:])
+}
+
 // listOldestChanges returns the first change, and each later one that still fits targetBytes and has
 // a new subject. The oldest publication precedes the operators' edits, since it may need a whole set.
 func listOldestChanges(entries []*poolEntry, targetBytes int) (changes []changeset.Change) {
