@@ -191,7 +191,8 @@ func TestPollCountsOnlyAuthenticatedOperators(t *testing.T) {
 func TestPollOfAnArchiveWithOneVoterAsksOtherServers(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		current, stale := apitest.StartInMemory(t, 1), apitest.StartInMemory(t, 1)
+		current := apitest.StartInMemory(t, 1)
+		stale := current.Network.StartMesh(t, 1)
 		expected := current.Publish(map[string][]byte{"saved": {1}})
 		isolateServers(stale.Servers...)
 		delayAnswers(current.Servers...)

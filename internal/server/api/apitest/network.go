@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"syscall"
+	"testing"
 )
 
 // Network connects clients and servers without sockets, so that they can run in the virtual time of
@@ -51,6 +52,11 @@ func (n *Network) DialContext(ctx context.Context, network, address string) (net
 		}
 	}
 	return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
+}
+
+// StartMesh is [StartInMemory] on n. A client of one mesh can reach another only in this way, since all networks have the same addresses.
+func (n *Network) StartMesh(t testing.TB, serverCount int) *Mesh {
+	return startMesh(t, newArchive(serverCount), n)
 }
 
 // pipeListener accepts the connections of [Network.DialContext].
