@@ -30,6 +30,27 @@ On a starved machine it never ended: 22% of the reader's profile was the garbage
 | A fixed number of searches, with or without an outage | In a partition, reads that only a search can serve would wait behind each other |
 | Reads wait for 10 s instead of failing | The backlog then doubles the recovery, and a mesh that is down gives no prompt error |
 
+## On 600 servers
+
+With that design, a power loss during a bulk load left a p99 of **7.8 s** in seconds 5 to 15 after the restart, against a target of 1 s. 90% of the servers answered at 3.5 s, but the readers' machines were saturated until second 14.
+
+**Wrong guess:** that stale connections kept jobs from parking. The pool dials again by itself. One client against 600 servers in memory, in virtual time, showed three other ways around the parking:
+
+| Cause | Change |
+|---|---|
+| A reader finds few of 600 servers down in advance, and asks suspects all at once. Such a job had no candidate left while its requests ran, and began a lookup and a search | It waits for those requests, and can park in any stage before the search |
+| A lookup whose random server was down began with all 600 as candidates, of which some always seemed up | It begins with that server, and parks |
+| Each renewal of the certificate asked all 600 | It leaves those that are down to the prober, except the seeds |
+
+| The 8 s from the kill, 625 reads a second, one run each | Before | With the first two | With all three |
+|---|---|---|---|
+| CPU time with the servers', in multiples of a steady second of that run | 35 | 20 | 13 |
+| Lookups that reached a server | 1,100 | 149 | 210 |
+| Dials | 10,137 | 9,677 | 8,770 |
+
+**This was not run on 600 real servers.** The remaining dials are 500 probes a second, and one connection for about every second read of the backlog.
+A recovery now also ends after 10 s, since some server of a large mesh returns in any 2 s. A search of few servers, as that of a repair beyond its budget, ends no other read.
+
 ## What stands in the way of 5 s
 
 The servers now get 3.3 of the 4 cores, and use them for the whole 9 s. Half of them answer readers at 2.6 s, and 90% at 5 s. No part of that work is large, in a profile from a loaded machine:

@@ -14,6 +14,8 @@
 
 The run's data cannot tell the shares of the first two causes apart.
 
+The next run loaded 2 million files with all but the last fix, and with a ledger whose commits are nine times cheaper. It marked no answer outside its power loss. Small saves had a p99 of 12.6 s while files were staged, and 18.4 s during the commits.
+
 | Option | Why it was not built |
 |---|---|
 | Commit off the event loop | Statements never used that loop, and a voter can neither build nor check the next epoch before its store |

@@ -142,7 +142,7 @@ func (l *serverList) planLookup(plan AskPlan) download.Lookup {
 		if rand.IntN(2) == 0 {
 			lookup.Mirrors[0] = all[rand.IntN(len(all))]
 		}
-		if l.Downloader.IsDown(lookup.Mirrors[0].URL) {
+		if !plan.Waits && l.Downloader.IsDown(lookup.Mirrors[0].URL) { // One that waits skips it, and can be parked.
 			lookup.Mirrors = all
 		}
 	}

@@ -67,7 +67,7 @@ func (j *Job) addCandidates(stage Stage, mirrors []Mirror) {
 		next := &added[index]
 		next.mirror, next.server = &mirrors[index], j.scheduler.findServer(&mirrors[index])
 		switch {
-		case listed[next.server] || j.scheduler.isBlocked(next.mirror):
+		case listed[next.server] || j.scheduler.isBlocked(next.mirror) || (stage != Listed && j.leavesToProber(next)):
 			continue
 		case stage == Searched:
 			next.tier = searchedTier

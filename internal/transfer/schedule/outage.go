@@ -23,8 +23,9 @@ type outage struct {
 	// answerCount is the last value of Statistics.AnswerCount that was seen.
 	answerCount int64
 	// silentSince is when a job first found all its servers down after the last answer, or zero.
-	silentSince   time.Time
-	recoveryUntil time.Time
+	silentSince time.Time
+	// recoveryUntil is at most maxNotReadyWait after recoveryStart, since some server of a large mesh always returns.
+	recoveryStart, recoveryUntil time.Time
 	// Lookups have their own prober, since that of the pieces waits for one.
 	lookups, pieces parkedGroup
 	queues          map[*server]*resumeQueue
@@ -61,6 +62,17 @@ func (o *outage) selectGroup(job *Job) *parkedGroup {
 	return &o.pieces
 }
 
+// isOngoing requires a call of updateOutage at now.
+func (o *outage) isOngoing(now time.Time) bool {
+	return now.Before(o.recoveryUntil) || o.lookups.prober != nil || o.pieces.prober != nil
+}
+
+// leavesToProber reports whether j, which would ask each server once even if it is down, omits next, since a prober is testing that.
+func (j *Job) leavesToProber(next *candidate) bool {
+	s := j.scheduler
+	return !j.task.Waits && s.outage.lookups.prober != nil && next.server.isDown() && !s.isSeed[next.mirror.URL]
+}
+
 // canAskNow reports whether a candidate of j is up and has not failed it.
 func (j *Job) canAskNow() bool {
 	return slices.ContainsFunc(j.candidates, func(next *candidate) bool { return !next.isExhausted && !next.server.isDown() })
@@ -71,10 +83,17 @@ func (j *Job) handleOutage(now time.Time, step *Step) bool {
 	s, o := j.scheduler, &j.scheduler.outage
 	isPlain := j.task.Waits && j.task.CanLocate && j.task.AnswerCount <= 1 && j.task.batch == nil
 	isUp := func(next *candidate) bool { return !next.server.isDown() }
-	if !isPlain || j.stage != Listed || len(j.running) > 0 || len(j.candidates) == 0 || j.interrupted != nil || slices.ContainsFunc(j.candidates, isUp) {
+	if !isPlain || j.stage == Searched || (j.isLookup() && j.stage != Listed) || len(j.candidates) == 0 || j.interrupted != nil {
 		return false
 	}
 	s.updateOutage(now)
+	if len(j.running)+j.locatingCount > 0 { // Requests to servers that were not known to be down usually fail too.
+		step.State = Waiting
+		return o.isOngoing(now) && o.selectGroup(j).prober != j && now.Sub(j.admittedAt) < maxNotReadyWait
+	}
+	if slices.ContainsFunc(j.candidates, isUp) {
+		return false
+	}
 	if !o.silentSince.IsZero() && j.coveredSince.Equal(o.silentSince) {
 		step.State = Exhausted
 		if slices.ContainsFunc(j.candidates, func(next *candidate) bool { return j.isPending(now, next) }) {
@@ -176,7 +195,7 @@ func (j *Job) leaveResumeQueue(now time.Time) {
 func (s *Scheduler) recordReturn(now time.Time, returned *server) {
 	o := &s.outage
 	if o.recordAnswer(now); now.Before(o.recoveryUntil) {
-		o.recoveryUntil = now.Add(recoveryGap)
+		o.recoveryUntil = minTime(now.Add(recoveryGap), o.recoveryStart.Add(maxNotReadyWait))
 	}
 	s.resumeJobs(now, o.queues[returned])
 	s.updateOutage(now)
@@ -184,7 +203,7 @@ func (s *Scheduler) recordReturn(now time.Time, returned *server) {
 
 func (o *outage) recordAnswer(now time.Time) {
 	if !o.silentSince.IsZero() && now.Sub(o.silentSince) >= minOutageDuration {
-		o.recoveryUntil = now.Add(recoveryGap)
+		o.recoveryStart, o.recoveryUntil = now, now.Add(recoveryGap)
 	}
 	o.silentSince = time.Time{}
 }

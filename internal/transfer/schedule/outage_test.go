@@ -185,3 +185,45 @@ func TestReadsWithoutHoldersSearchWhileOtherServersAnswer(t *testing.T) {
 	}
 	requireReadsEnded(t, m.reads, Complete, minOutageDuration/2)
 }
+
+func TestReadsThatFindTheirHoldersDownStartNoSearch(t *testing.T) {
+	m := newOutageMesh(func(time.Duration, string) Outcome { return NotReady })
+	m.run(time.Second, 1)
+	m.mirrors = newMirrors("b", 100+outageHolderCount)
+	m.locateCount = 0
+	for index := range 100 {
+		m.suspects.recordFailure(m.now, m.findServer(&m.mirrors[index]))
+	}
+	for index := range 100 { // A read asks all suspects at once, and then has no candidate left.
+		m.startRead(index)
+	}
+	m.run(3*testRoundTrip, 0)
+	if m.locateCount > 4 {
+		t.Errorf("locateCount=%d for 100 reads during an outage, expected only those of the prober", m.locateCount)
+	}
+}
+
+func TestRecoveryEndsWhileServersKeepReturning(t *testing.T) {
+	m := newOutageMesh(func(time.Duration, string) Outcome { return NotReady })
+	m.run(2*minOutageDuration, 1)
+	for range 2 * maxNotReadyWait / time.Second {
+		m.recordReturn(m.now, m.findServer(&m.mirrors[0]))
+		m.advance(time.Second)
+	}
+	if m.outage.recoveryUntil.IsZero() || m.now.Before(m.outage.recoveryUntil) {
+		t.Errorf("recoveryUntil=%v at now=%v, expected a recovery that has ended", m.outage.recoveryUntil, m.now)
+	}
+}
+
+func TestLookupThatDoesNotWaitLeavesDownServersToTheProber(t *testing.T) {
+	m := newOutageMesh(nil)
+	m.SetSeeds(m.mirrors[:2])
+	for index := range m.mirrors {
+		m.findServer(&m.mirrors[index]).markDown(m.now, errTest)
+	}
+	m.startJob(Task{Waits: true, CanLocate: true}, m.mirrors[:1])
+	job, _ := m.startJob(Task{CanLocate: true}, m.mirrors[:1])
+	if job.AddMirrors(Located, m.mirrors); len(job.candidates) != 2 {
+		t.Errorf("candidateCount=%d, expected the 2 seeds", len(job.candidates))
+	}
+}
