@@ -10,6 +10,7 @@ import (
 	"path"
 	"runtime"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -52,19 +53,17 @@ func (t Tree) visitRuns(ctx context.Context, filter func(*Target) (bool, error),
 	queue, queuedFiles := make(chan []*Target, queuedFileCount), semaphore.NewWeighted(queuedFileCount)
 	group.Go(func() error {
 		defer close(queue)
-		isCounting := true
+		counter := &totalCounter{observer: t.Observer}
+		startCounting := sync.OnceFunc(func() { totals.Go(func() error { return counter.countFiles(totalContext, t.Files) }) })
 		for run, err := range t.listRuns(filter) {
 			if err != nil {
 				return err
 			}
-			if isCounting {
-				t.Observer.AddTotal(int64(len(run)), sumSizes(run))
+			for _, target := range run {
+				counter.addFile(target.File)
 			}
 			if !queuedFiles.TryAcquire(int64(len(run))) {
-				if lastPath := run[len(run)-1].File.Path; isCounting {
-					totals.Go(func() error { return t.countFilesAfter(totalContext, lastPath) })
-				}
-				if isCounting = false; queuedFiles.Acquire(ctx, int64(len(run))) != nil {
+				if startCounting(); queuedFiles.Acquire(ctx, int64(len(run))) != nil {
 					return ctx.Err()
 				}
 			}
@@ -121,15 +120,29 @@ func sumSizes(run []*Target) (byteCount int64) {
 	return byteCount
 }
 
-// countFilesAfter completes the total of a listing that is too long to queue, by reading it a second time.
-func (t Tree) countFilesAfter(ctx context.Context, lastPath string) error {
-	for file, err := range t.Files {
+// totalCounter adds each file to the total once, for whichever read of the listing reaches it first. It is safe for concurrent use.
+type totalCounter struct {
+	observer Observer
+	mutex    sync.Mutex
+	lastPath string
+}
+
+func (c *totalCounter) addFile(file client.File) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if file.Path > c.lastPath {
+		c.lastPath = file.Path
+		c.observer.AddTotal(1, file.Size)
+	}
+}
+
+// countFiles completes the total of a listing that is too long to queue, by reading it a second time.
+func (c *totalCounter) countFiles(ctx context.Context, files iter.Seq2[client.File, error]) error {
+	for file, err := range files {
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		if file.Path > lastPath {
-			t.Observer.AddTotal(1, file.Size)
-		}
+		c.addFile(file)
 	}
 	return nil
 }
