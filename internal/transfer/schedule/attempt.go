@@ -235,6 +235,9 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 	}
 	a.end(now, 0)
 	j.task.Wake()
+	if j.verifiedBytes > 0 {
+		defer j.leaveResumeQueue(now) // A blocked output may delay Job.Close without limit.
+	}
 	target.err, target.isExhausted = result.Err, true
 	if result.Outcome <= Capped {
 		j.scheduler.statistics.AnswerCount++

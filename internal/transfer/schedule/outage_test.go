@@ -29,6 +29,8 @@ type outageRead struct {
 	job                        *Job
 	wakeAt, startedAt, endedAt time.Time
 	state                      State
+	// hasBlockedOutput prevents every poll after the first verified bytes.
+	hasBlockedOutput bool
 }
 
 func newOutageMesh(getOutcome func(time.Duration, string) Outcome) *outageMesh {
@@ -65,7 +67,7 @@ func (m *outageMesh) run(duration time.Duration, readsPerStep int) {
 			m.startRead(len(m.reads) % (outageServerCount - outageHolderCount))
 		}
 		for _, read := range m.reads {
-			if read.endedAt.IsZero() && !read.wakeAt.After(m.now) {
+			if isBlocked := read.hasBlockedOutput && read.job.verifiedBytes > 0; !isBlocked && read.endedAt.IsZero() && !read.wakeAt.After(m.now) {
 				m.pollRead(read)
 			}
 		}
@@ -151,6 +153,23 @@ func TestWaitingReadsResumeWithTheirHolders(t *testing.T) {
 		t.Errorf("readCount=%d needed pollCount=%d, locateCount=%d and runningCount=%d at one server, expected at most 5 and 0.1 for each, and %d",
 			len(m.reads), m.pollCount, m.locateCount, m.maxRunningCount, 2*maxResumeLimit)
 	}
+}
+
+func TestBlockedOutputKeepsNoOtherReadParked(t *testing.T) {
+	const outageDuration = 2 * time.Second
+	m := newOutageMesh(func(elapsed time.Duration, _ string) Outcome {
+		if elapsed < outageDuration {
+			return NotReady
+		}
+		return Delivered
+	})
+	m.run(time.Second, 1)
+	for range 2 * outageHolderCount * initialResumeLimit {
+		m.startRead(0).hasBlockedOutput = true
+	}
+	reads := []*outageRead{m.startRead(0), m.startRead(0), m.startRead(0)}
+	m.run(2*maxNotReadyWait, 0)
+	requireReadsEnded(t, reads, Complete, outageDuration)
 }
 
 func failFirstTenServers(_ time.Duration, url string) Outcome {
