@@ -37,7 +37,7 @@ func makeCertificateKey(header certificate.Header) []byte {
 }
 
 // writeCertificate stores a verified certificate, and the next voters if its epoch changed them.
-func writeCertificate(writes batch, verified certificate.Transition) {
+func writeCertificate(writes keyWriter, verified certificate.Transition) {
 	header := verified.Certificate.Header
 	writes.set(makeCertificateKey(header), signing.Encode(verified.Certificate))
 	if header.ChangesVoters() {

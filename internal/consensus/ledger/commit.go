@@ -67,8 +67,6 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 			writes.set(makeHashKey(pagePrefix, page.Hash()), page.Bytes())
 		}
 		l.markGarbage(writes, result.ObsoletePages)
-		l.markDeleted(writes, result.DeletedPages)
-		writeCertificate(writes, certificate.NewTransition(next, membership.GetVoterKeys(result.Members)))
 		if err := l.pruneCertificates(writes, state.Header.Epoch, header.Epoch); err != nil {
 			return err
 		}
@@ -79,6 +77,9 @@ func (l *Ledger) commit(state *State, next certificate.Certificate, set changese
 			writes.delete(makeEpochKey(setPrefix, header.Epoch-RecentSetCount))
 		}
 		return nil
+	}, func(writer keyWriter) {
+		l.markDeleted(writer, result.DeletedPages)
+		writeCertificate(writer, certificate.NewTransition(next, membership.GetVoterKeys(result.Members)))
 	})
 	if err != nil {
 		return err

@@ -210,8 +210,9 @@ func (u *indexUpdate) isImplied(id content.ID, changed []objectChange) (epoch ui
 }
 
 // writeEpoch makes the later epoch the stored one, durably. fill adds about byteCount bytes that are harmless without
-// the new head, so that the index can follow them separately.
-func (c *changeList) writeEpoch(ctx context.Context, members *membership.Membership, byteCount int, fill func(batch) error) error {
+// the new head, so that the index can follow them separately. finish adds what must not exist without that head,
+// since a recovery may skip an epoch whose write was interrupted.
+func (c *changeList) writeEpoch(ctx context.Context, members *membership.Membership, byteCount int, fill func(batch) error, finish func(keyWriter)) error {
 	const changeBytes, shardBytes = 224, 32 // These are typical.
 	l, shardCount := c.ledger, min(len(c.update.shards)+len(c.changes), c.ledger.genesis.Policy.ShardCount())
 	err := l.database.writeSized(pebble.Sync, byteCount+changeBytes*len(c.changes)+shardBytes*shardCount, func(writes batch) error {
@@ -220,6 +221,7 @@ func (c *changeList) writeEpoch(ctx context.Context, members *membership.Members
 		}
 		err := l.database.readHashes(objectPrefix, len(c.changes), func(reader *hashReader) error { return l.writeIndex(reader, writes, c.update, c.changes) })
 		l.writeHead(writes, c.update, members)
+		finish(writes)
 		return err
 	})
 	if err != nil || c.sorted == nil {
@@ -230,5 +232,5 @@ func (c *changeList) writeEpoch(ctx context.Context, members *membership.Members
 			return err
 		}
 	}
-	return c.ingestIndex(ctx, members)
+	return c.ingestIndex(ctx, members, finish)
 }

@@ -32,11 +32,12 @@ func (l *Ledger) markGarbage(writes batch, hashes []signing.Hash) (keys [][]byte
 }
 
 // markDeleted is markGarbage for pages that no later epoch can have. The collector then need not read them.
-func (l *Ledger) markDeleted(writes batch, hashes []signing.Hash) {
+// The lists must be written atomically with the head of the epoch that deletes the pages.
+func (l *Ledger) markDeleted(writes keyWriter, hashes []signing.Hash) {
 	l.writeGarbageLists(writes, hashes, deletedMarker)
 }
 
-func (l *Ledger) writeGarbageLists(writes batch, hashes []signing.Hash, marker string) (keys [][]byte) {
+func (l *Ledger) writeGarbageLists(writes keyWriter, hashes []signing.Hash, marker string) (keys [][]byte) {
 	for chunk := range slices.Chunk(hashes, maxCollectedPageCount/8) {
 		value := make([]byte, 0, len(chunk)*hashBytes)
 		for _, hash := range chunk {

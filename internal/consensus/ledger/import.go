@@ -139,12 +139,6 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 		return l.checkMissingPage(state, err)
 	}
 	err = changes.writeEpoch(ctx, members, hashBytes*len(obsoletePages), func(writes batch) error {
-		for _, transition := range verified.Chain.Transitions {
-			writeCertificate(writes, transition)
-		}
-		if !latest.Header.ChangesVoters() {
-			writeCertificate(writes, certificate.Transition{Certificate: latest})
-		}
 		if err := l.pruneCertificates(writes, state.Header.Epoch, latest.Header.Epoch); err != nil {
 			return err
 		}
@@ -153,6 +147,13 @@ func (l *Ledger) install(ctx context.Context, verified certificate.VerifiedChain
 			writes.deleteRange([]byte(setPrefix), makeEpochKey(setPrefix, latest.Header.Epoch-RecentSetCount+1))
 		}
 		return nil
+	}, func(writer keyWriter) {
+		for _, transition := range verified.Chain.Transitions {
+			writeCertificate(writer, transition)
+		}
+		if !latest.Header.ChangesVoters() {
+			writeCertificate(writer, certificate.Transition{Certificate: latest})
+		}
 	})
 	if err != nil {
 		return l.checkMissingPage(state, err)

@@ -65,8 +65,27 @@ func (t *indexTables) writeHashes(ctx context.Context) error {
 	return errors.Join(err, hashes.finishTable())
 }
 
-// ingestIndex writes the sorted changes and the head in one atomic and durable step.
-func (c *changeList) ingestIndex(ctx context.Context, members *membership.Membership) error {
+// keyBuffer is a [keyWriter] for a few keys outside the index, in any order. A nil value is a deletion.
+type keyBuffer map[string][]byte
+
+func (b keyBuffer) set(key, value []byte) { b[string(key)] = append([]byte{}, value...) }
+func (b keyBuffer) delete(key []byte)     { b[string(key)] = nil }
+
+// writeTables keeps the keys before the index apart from those after it, since the tables of an ingestion must not overlap.
+func (b keyBuffer) writeTables(tables *tableSet) error {
+	before, after := tables.newWriter(), tables.newWriter()
+	for _, key := range slices.Sorted(maps.Keys(b)) {
+		writer := after
+		if key < aliasPrefix {
+			writer = before
+		}
+		writer.write([]byte(key), b[key], b[key] != nil)
+	}
+	return errors.Join(before.finishTable(), after.finishTable())
+}
+
+// ingestIndex writes the sorted changes, the head and the keys of finish in one atomic and durable step.
+func (c *changeList) ingestIndex(ctx context.Context, members *membership.Membership, finish func(keyWriter)) error {
 	l, db := c.ledger, c.ledger.database
 	// The reader would keep the epoch's batch, which Pebble charges to its cache, and then load a whole filter for each key.
 	// The ingestion waits for this flush anyway.
@@ -89,6 +108,11 @@ func (c *changeList) ingestIndex(ctx context.Context, members *membership.Member
 		return err
 	}
 	if err := writer.writeHashes(ctx); err != nil {
+		return err
+	}
+	finished := keyBuffer{}
+	finish(finished)
+	if err := finished.writeTables(tables); err != nil {
 		return err
 	}
 	heads := tables.newWriter()
