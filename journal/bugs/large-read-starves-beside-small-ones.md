@@ -8,4 +8,7 @@
 
 **Test.** `TestLargeReadKeepsAFifthOfTheLinkBesideManySmallOnes`, the former expected failure: the share is 0.22, and was 0.13.
 
-**Cost.** The small reads lose that tenth of the link. The reference load is hardly affected: its small reads average about 280 KB, so a window admits about as many pieces as this rule does.
+**Real processes.** Five servers and one client of the library in a namespace whose loopback has `tbf` at 50 Mbit/s, with and without the fix, three runs each on a loaded machine.
+The 60 MiB took 48, 48 and 56 s, against 82, 92 and 92.
+
+**Cost.** The small reads lose that tenth of the link, and their p99 rose from 1.5 to 1.6 s to 1.8 s. The reference load is hardly affected: its small reads average about 280 KB, so a window admits about as many pieces as this rule does.

@@ -76,7 +76,7 @@ type Attempt struct {
 	// sentAt is later than startedAt after a new connection. respondedAt is zero until the header.
 	startedAt, sentAt, respondedAt, progressAt time.Time
 	needsConnection, isRacing, isFetching      bool
-	hasEnded, hasNewConnection, wasLate        bool
+	hasEnded, hasNewConnection                 bool
 	load                                       Load
 	// isProvenSlow means that a [congestionCheck] was on time while this response was late.
 	isProvenSlow bool
@@ -102,7 +102,7 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 		job: j, candidate: target, server: source, startedAt: now, sentAt: now,
 		needsConnection: len(source.idle) == 0, windowBytes: s.predictWindow(source), pendingBytes: j.countRemainingBytes(),
 	}
-	started.isDoubted = (s.suspects.isSuspect(now, source) && j.mayHedgeAtOnce(now)) || j.mayAskSilentServer(now, target)
+	started.isDoubted = !j.isLookup() && j.task.batch == nil && s.suspects.isSuspect(now, source) && s.budget.balance+computeCredit(now.Add(fullCreditAge), j) >= 0
 	// An earlier wait is left out of it, since the header brings this request's own. So is a low measured rate, or a server that trickles would never be late.
 	ownTime := computeTransferTime(source.pendingBytes+started.pendingBytes, source.predictBulkRate(now))
 	started.transferTime = min(source.predictTransferTime(now, started.pendingBytes), ownTime, maxUncheckedTime)
@@ -120,7 +120,6 @@ func (j *Job) startAttempt(now time.Time, target *candidate, step *Step) *Attemp
 	source.pendingBytes += started.pendingBytes
 	target.hasSecondConnection = target.hasSecondConnection || target.runningCount > 0
 	target.runningCount++
-	target.askedAt = now
 	j.setSearchState(target, asking)
 	j.attemptCount++
 	s.congestion.runningCount++
@@ -246,9 +245,6 @@ func (a *Attempt) Finish(now time.Time, result Result) {
 		source.failure = nil
 		if !j.isLookup() {
 			j.scheduler.suspects.recordDelivery(now, source)
-		}
-		if j.attemptCount == 1 && !a.wasLate && j.task.batch == nil && !isCongested(&j.scheduler.link) {
-			j.scheduler.budget.add(j.task.ByteCount / successDivisor)
 		}
 		if result.IsUnconfirmed {
 			source.unconfirmedUntil = now.Add(unconfirmedDuration)

@@ -14,8 +14,6 @@ const (
 	// A job earns one byte for each budgetDivisor bytes that it asks for, and one request for each requestsPerHedge jobs.
 	budgetDivisor    = 32
 	requestsPerHedge = 10
-	// A piece whose only request was never late earns a further byte for each successDivisor bytes. In an overload, few are.
-	successDivisor = 16
 	// budgetBytesPerSecond lets a reader without new jobs leave a server that trickles.
 	budgetBytesPerSecond = 4 << 10
 	// A job may overdraw the budget by what the reader's link carries in creditLinkTime, once it has run for fullCreditAge.

@@ -33,7 +33,7 @@ type candidate struct {
 	hasRetriedTimeout, hasRetriedDisconnect bool
 	// congestedTimeoutCount timeouts were attributed to the reader's link.
 	congestedTimeoutCount int
-	askedAt, retryAt      time.Time
+	retryAt               time.Time
 	err                   error
 }
 
@@ -95,15 +95,14 @@ func (j *Job) countRemainingBytes() int64 {
 // Those of a search keep their order.
 func (j *Job) chooseCandidates(now time.Time) (best, second choice) {
 	for _, next := range j.candidates {
-		isDown := next.server.isDown() && !j.mayAskSilentServer(now, next)
-		isBlocked := (next.runningCount > 0 && !needsSecondConnection(now, j, next)) || next.isExhausted || now.Before(next.retryAt) || (isDown && j.task.Waits)
+		isBlocked := (next.runningCount > 0 && !needsSecondConnection(now, j, next)) || next.isExhausted || now.Before(next.retryAt) || (next.server.isDown() && j.task.Waits)
 		// All near servers may be on one side of a partition, so the further ones are listed before one that is behind is asked.
 		isBehind := j.isLookup() && now.Before(next.server.behindUntil) && next.tier != preferredTier
 		if isBlocked || (isBehind && j.stage == Listed && j.task.CanLocate) || j.isPastDeniedLimit(next) || j.findSearchState(next) != unasked {
 			continue
 		}
 		option := choice{candidate: next, tier: next.tier, isLimited: j.scheduler.congestion.blocksRequest(j, next)}
-		if isDown {
+		if next.server.isDown() {
 			option.tier = downTier
 		} else if isBehind || now.Before(next.server.distrustedUntil) {
 			option.tier = distrustedTier

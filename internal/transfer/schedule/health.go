@@ -17,7 +17,7 @@ const (
 	minFallbackAnswerCount = 8
 	fallbackProbeInterval  = 40 * time.Second
 	// fallbackProbeSpacing separates all such probes of one reader, except those of a region whose distance is unknown.
-	fallbackProbeSpacing = 200 * time.Millisecond
+	fallbackProbeSpacing = time.Second
 	// distrustDuration is how long a server that failed a verification is asked last.
 	distrustDuration = 10 * time.Minute
 	// unconfirmedDuration is how long a server without a freshness certificate is the last of its tier for lookups.

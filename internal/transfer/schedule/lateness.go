@@ -38,7 +38,6 @@ func (a *Attempt) assess(now time.Time, outlook *forecast, wakeAt *time.Time) {
 		deadline = a.computeTransferDeadline(now)
 	}
 	if due := maxTime(deadline, minTime(s.starvedUntil, deadline.Add(unresponsiveFactor*maxTimerLag))); !now.Before(due) {
-		a.wasLate = true
 		a.recordLateness(now)
 		if !a.hasResponse() && !a.server.respondedAt.After(a.sentAt) {
 			a.server.overdueAt = now

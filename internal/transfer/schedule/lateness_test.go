@@ -186,21 +186,3 @@ func TestUnderOverloadOnlyTheFirstPieceOfANewReadIsRequested(t *testing.T) {
 		t.Error("the second piece was not requested after the first had arrived")
 	}
 }
-
-func TestTimelyPieceEarnsMoreBudget(t *testing.T) {
-	earnBudget := func(isHedged bool) int64 {
-		f, mirrors := newFixture(), newMirrors("eu", 2)
-		f.measure(testRoundTrip, mirrors...)
-		job, step := f.startJob(newPieceTask(PieceSize), mirrors)
-		if isHedged {
-			f.pollUntil(job, hasStart)
-			job.running[1].Finish(f.now, Result{Outcome: Absent, Err: errTest})
-		}
-		before := f.budget.balance
-		f.deliver(step.Start[0])
-		return f.budget.balance - before
-	}
-	if first, hedged := earnBudget(false), earnBudget(true); first != PieceSize/successDivisor || hedged != 0 {
-		t.Errorf("earned %d bytes after one request and %d after a hedge, expected %d and 0", first, hedged, PieceSize/successDivisor)
-	}
-}

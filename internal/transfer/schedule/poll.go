@@ -59,9 +59,6 @@ func (j *Job) Poll(now time.Time) Step {
 	if outlook.timelyCount < j.neededCount && !isFinishing && !j.waitsForFirstPiece(now) && j.releasedAt.IsZero() {
 		j.startAttempts(now, &outlook, &step)
 	}
-	if !isFinishing {
-		j.stealPiece(now, &step)
-	}
 	if !j.releasedAt.IsZero() && j.pollReleased(now) {
 		step.State = Complete
 	}

@@ -6,7 +6,7 @@ const (
 	// tieBreakShare is the random part of a prediction, so that readers do not all choose one server.
 	tieBreakShare = 0.1
 	// A reader's own time counts otherReadersDivisor times as much as that of other readers.
-	otherReadersDivisor = 6
+	otherReadersDivisor = 2
 	// cacheWindowBytes is the least TCP window that is assumed of a reported cache.
 	cacheWindowBytes = PieceSize / 2
 	// A fetch counts fetchCostFactor times its best case: its bytes load a second link, and the cache may find its holder busy too.
@@ -29,7 +29,7 @@ func (j *Job) predictFinishTime(now time.Time, target *candidate) time.Duration 
 	if target.isCache && j.copyCount == 0 && !target.isListed {
 		total += j.predictFetchTime(now, source) + source.predictDelayOfOthers(now, j.countRemainingBytes())
 	}
-	if (isOverdue(now, source) && !j.mayAskSilentServer(now, target)) || (source.runningCount > 0 && s.suspects.isSuspect(now, source)) {
+	if isOverdue(now, source) || (source.runningCount > 0 && s.suspects.isSuspect(now, source)) {
 		total += minUnresponsiveTime
 	}
 	total += j.predictRequestTime(now, source, windowBytes)

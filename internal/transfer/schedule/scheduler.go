@@ -6,8 +6,7 @@
 //
 // Invariants: a request beside one that may still deliver is paid from the budget, and asks only
 // for bytes that have not been received. A server that is down gets one probe at a time, and no
-// request of a job that can wait, except one that is hedged at once in its first second of silence.
-// A Scheduler is not safe for concurrent use.
+// request of a job that can wait. A Scheduler is not safe for concurrent use.
 package schedule
 
 import (

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"errors"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -96,22 +95,6 @@ func (t *suspectTable) isReliable(now time.Time, source *server) bool {
 
 func isFailureCurrent(now time.Time, source *server, failedAt time.Time) bool {
 	return failedAt.After(source.deliveredAt) && now.Sub(failedAt) < suspectLifetime
-}
-
-// mayHedgeAtOnce reports whether the job may ask the next candidate together with a doubted one.
-func (j *Job) mayHedgeAtOnce(now time.Time) bool {
-	return !j.isLookup() && j.task.batch == nil && j.scheduler.budget.balance+computeCredit(now.Add(fullCreditAge), j) >= 0
-}
-
-// mayAskSilentServer reports whether the job treats target as a suspect, instead of avoiding it, although it has just missed a header.
-// Most such servers have only stalled, and are back before one of another region could deliver.
-func (j *Job) mayAskSilentServer(now time.Time, target *candidate) bool {
-	source := target.server
-	isSilent := isOverdue(now, source)
-	if source.isDown() {
-		isSilent = errors.Is(source.failure, errNoResponse) && now.Sub(source.downSince) < minUnresponsiveTime && source.failedAt.Before(source.downSince)
-	}
-	return isSilent && target.tier <= verifiedTier && source.runningCount == 0 && !isCongested(&j.scheduler.link) && j.mayHedgeAtOnce(now)
 }
 
 // ListSuspects returns [Header.Suspects] for the responses of the server that owns s. It repeats no other server's report.

@@ -146,22 +146,3 @@ func TestCacheThatReportsAllOthersAttractsFewRelays(t *testing.T) {
 		t.Errorf("relayCount=%d of %d, expected about 3 times its share of %d", actual, keyCount, share)
 	}
 }
-
-func TestNearServerThatMissedOneHeaderIsAskedBesideADistantOne(t *testing.T) {
-	f, mirrors := newFixture(), append(newMirrors("eu", 1), newMirrors("us", 1)...)
-	f.measure(testRoundTrip, mirrors[0])
-	f.measure(5*testRoundTrip, mirrors[1])
-	job, _ := f.startJob(newPieceTask(100), mirrors)
-	f.pollUntil(job, hasStart)
-	f.advance(5 * testRoundTrip)
-	f.deliver(job.running[1])
-	if !f.IsDown(mirrors[0].URL) {
-		t.Fatal("the overtaken server is not down")
-	}
-	for _, expectedCount := range []int{2, 1} { // It gets one request at a time.
-		_, step := f.startJob(newPieceTask(100), mirrors)
-		if len(step.Start) != expectedCount || step.Start[expectedCount-1].Mirror.URL != mirrors[1].URL {
-			t.Errorf("requestCount=%d, expected %d, of which the last asks %s", len(step.Start), expectedCount, mirrors[1].URL)
-		}
-	}
-}
