@@ -167,8 +167,9 @@ func (j *Job) unpark(now time.Time) {
 }
 
 // resumeJobs returns parked jobs to the admission queue, as far as the limit of a server that is up allows.
+// The queue of an outage that has ended is drained even if its server is down again, since no prober serves its jobs.
 func (s *Scheduler) resumeJobs(now time.Time, queue *resumeQueue) {
-	for queue != nil && !queue.server.isDown() && queue.runningCount < queue.limit {
+	for queue != nil && (!queue.server.isDown() || s.outage.queues[queue.server] != queue) && queue.runningCount < queue.limit {
 		if queue.jobs = trimResumed(queue.jobs); len(queue.jobs) == 0 {
 			break
 		}

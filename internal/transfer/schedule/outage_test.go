@@ -172,6 +172,26 @@ func TestBlockedOutputKeepsNoOtherReadParked(t *testing.T) {
 	requireReadsEnded(t, reads, Complete, outageDuration)
 }
 
+// Behind a proxy, a probe that gets 502 makes a stopped server seem to be back.
+func TestSecondFailureKeepsNoReadParked(t *testing.T) {
+	const outageDuration = 3 * time.Second
+	m := newOutageMesh(func(elapsed time.Duration, url string) Outcome {
+		if elapsed < outageDuration || url == "http://a0" {
+			return NotReady
+		}
+		return Delivered
+	})
+	m.startRead(0)
+	m.run(minOutageDuration/4, 0)
+	for range 10 * initialResumeLimit {
+		m.startRead(0)
+	}
+	m.run(minOutageDuration/4, 0)
+	Probe{server: m.findServer(&m.mirrors[0]), scheduler: m.Scheduler}.Finish(m.now, Result{})
+	m.run(2*maxNotReadyWait, 0)
+	requireReadsEnded(t, m.reads, Complete, outageDuration+time.Second)
+}
+
 func failFirstTenServers(_ time.Duration, url string) Outcome {
 	if len(url) == len("http://a0") {
 		return Failed
