@@ -31,3 +31,13 @@ The window of uploads also grew with each batch that left it. On 600 servers, ei
 The holders refused 172 pushes that had waited 10 s for one of their 32 slots, and fetched those copies later by routine repair, in 3,303 shards.
 The window of uploads is now fixed at 4, so eight publishers have at most 32 pushes at one server. Only that of submissions grows.
 In [virtual time](slow-holders-among-many.md), four batches carry 1,000 files a second when each sync takes 2 s. A publisher of that load needs 290.
+
+Seconds of `publish` on the reference network with 28 servers, seed 7341, in three alternating runs on a quiet machine with 32 cores. The second row also has [the publisher's other changes](slow-holders-among-many.md), and those of the ledger.
+
+| | `mixed` | `chunks` | 1 GiB | `chunks` again, unchanged |
+|---|---|---|---|---|
+| 431d09f3 | 11.8, 10.9, 9.5 | 16.9, 12.4, 12.6 | 26.1, 24.4, 23.5 | 9.6, 5.8, 6.1 |
+| 9347b906 | 12.1, 9.7, 8.4 | 12.3, 11.8, 10.6 | 24.2, 24.6, 23.9 | 6.0, 8.6, 8.4 |
+
+The publisher sent the same bytes in all: 1.01, 1.09 and 1.00 for each byte. The host delayed the first run of 431d09f3.
+The checks of unchanged files use this window too, so I suspected it for the last column. But on one mesh of a shared machine, in seven alternating runs each, the old client took 6.6 to 8.3 s and the new one 5.5 to 7.6 s.

@@ -40,7 +40,7 @@ Three feeders with a buffer would remove both.
 
 ## What I expect on 600 servers
 
-That was not run. A batch of the default sizes becomes about 600 pushes, 600 spot checks and 600 pins, with no requests between servers but for its few large files.
+It [was run later](loading-600-servers.md), and [the requests of a batch hardly counted](work-for-each-epoch.md). A batch of the default sizes becomes about 600 pushes, 600 spot checks and 600 pins, with no requests between servers but for its few large files.
 It is the path that cost about 40 ms for each file in the earlier run with files of 100 bytes, which included voters that were spinning on a commit.
 From 12 to 96 servers the cost rose by 0.068 ms for each server, which extrapolates to **43 ms at 600**. The ledgers' share of that is at least 13 ms. So I expect 30 to 45 ms, and a miss of the aim of 30.
 The seven copies themselves cost about 2 ms. What grows with the servers is the ledger and the requests of a batch, which a profile of that run should separate.

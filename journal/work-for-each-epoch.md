@@ -42,3 +42,18 @@ Every server draws from one receipt of each signer in 30 s, which needs the deco
 All now share one period. The first publication of a period covers about 570 of 600 signers, and later ones are decoded only for the rest. A receipt is still skipped only if its signer had a draw in the last 30 s.
 
 Drawing only when a server becomes an auditor would cost nothing, but the ledger keeps 32 change sets, which can be less than the 150 s that a new auditor must cover.
+
+## Afterwards
+
+Two voters and two other servers in [the load of 2 million files](loading-600-servers.md), during its batches. The ledger had become faster too, so these are shares of a smaller total.
+
+| Share of a server's samples, % | Voter | Other |
+|---|---|---|
+| Receiving uploads | 4.3 | 12.6 |
+| Looking for additions | 1.3 | 3.9 |
+| The scan for the status | 0.7 | 1.4 |
+
+Drawing from receipts and looking for descriptions were each below the profile's cut-off of 0.5%. The changes were not measured one by one at that size.
+
+Not done: files of 64 KiB to about 1 MiB [still take a request for each copy](small-files-on-many-servers.md#the-choice). Preferring the same feeders among the seven holders would not help:
+by calculation, the 58 objects of a job would still come from about 45 servers.
