@@ -21,7 +21,7 @@ Both are in the parking of reads, and both are fixed. The tester wrote the fixes
 | Two of those runs had cheats: selective wrong bytes, and trickled, shifted and truncated bodies | No wrong byte from the library, `get` or the gateway |
 | `get -o -`, `get -r --delete`, the gateway and plain HTTP of honest servers, beside that load | No unmarked old version, and no false absence |
 | The same checker, with a library that returns speculative reads unchecked | 13 stale reads in 45 s, so the load reaches that path |
-| `mirrormesh-testnet record` and `check` for 200 s: 9 servers with HTTPS, two cheats, a pause, a partition, a restart of one and of all | Every exercised promise was kept, with 5,809 successful reads |
+| `mirrormesh-testnet record` and `check` for 200 s: 9 servers with HTTPS, two cheats, a pause, a partition, a restart of one and of all | Every exercised promise was kept, with 5,809 successful reads, and with 5,826 in a second run after both fixes |
 | Seven publishes of 20 MB over 60 Mbit/s to 7 holders, one with a cap of 1.5 MB/s, while holders were paused, slowed or killed, or the publisher was killed | All succeeded, and every file read back right. A sample of the files had 7 holders within about 20 s of the last publish |
 | Builds of the library for darwin/arm64, windows/amd64 and linux/arm64 | They compile, and were not run |
 
