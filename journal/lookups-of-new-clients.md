@@ -78,6 +78,14 @@ Real servers, on a quiet machine with 32 cores: `MTU=60000 benchmarks/wide-area-
 **That shows no gain beyond the spread.** The third seed is worse in its first second. So were its slowest one-shot lookups, so more seeds probably lacked a certificate; I did not trace it. Reads of the first 100 ms took 133 to 230 on 431d09f3, so that mesh was not idle for 400 ms
 as the model's is, and the model overstates this gain for it. A lookup is 23 to 199 of the slowest reads there. Most of their time is spent in another region, or in a cache's fetch.
 
+## The plain and one-shot p99
+
+[The plain p99 had risen by 4 to 10%](figures-of-ed2119cc.md) in three single runs, and the one-shot p99 had fallen in the same ones. **I found no cause, and no evidence of a regression.**
+That entry's two shorter runs give +17% and -14%. Above, servers that differ only in their collector give +8, +1 and +19%.
+
+A plain read has no remote lookup. From the code, two things can put a new mirror's first reads among the slowest 1%: the wait for an instant certificate, and fetches from regions whose distance it does not know.
+The probes remove the second. Their gain was not measured.
+
 ## Rejected
 
 | Option | Result |
