@@ -34,3 +34,7 @@ No command failed, no read failed and no answer was wrong. Eight times 100,000 f
 
 So the ledger is nearly all of the cost, and the commits would decide a load of 2 million files. A voter stored an epoch inside its only loop, and sent no vote meanwhile.
 A machine used 2.9 GB of disk for 830,000 files, which extrapolates to 7 of its 7.8 GB.
+
+## The question for the second run
+
+Do the cheaper ledger, the voter that stores beside its loop, and bounded uploads meet the table with all 2 million files, through a power loss? Does every file read back?
