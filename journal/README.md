@@ -49,10 +49,11 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [manifest-tree](manifest-tree.md) | The manifest tree | Current |
 | [certified-table](certified-table.md) | One table beside the manifest | Current |
 | [superseded-versions](superseded-versions.md) | Superseded versions, and purges | Current |
-| [ledger-storage](ledger-storage.md) | The ledger on Pebble | Current |
+| [ledger-storage](ledger-storage.md) | The ledger on Pebble | Current, except for the levels' settings: see [ledger-of-a-bulk-load](ledger-of-a-bulk-load.md) |
 | [ledger-growth](ledger-growth.md) | What grows in the ledger | Current |
 | [manifest-sync](manifest-sync.md) | Manifest synchronization | Current, except for the sort of a large import: see [first-synchronization](first-synchronization.md) |
 | [first-synchronization](first-synchronization.md) | A large import is sorted and written once | Current |
+| [ledger-of-a-bulk-load](ledger-of-a-bulk-load.md) | The ledger of a bulk load: pending index records, a merge for the rebuild, a Bloom filter, and the order of commits | Current |
 
 ## Freshness
 
@@ -109,6 +110,8 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [surplus-copies](surplus-copies.md) | Surplus copies are a cache | Current |
 | [oversized-and-damaged-files](oversized-and-damaged-files.md) | Files that do not fit, and files damaged everywhere | Current, except for the list of missing files: see [inventory-gaps](inventory-gaps.md) |
 | [status-cost](status-cost.md) | The cost of a status request in a partition | Current |
+| [losing-the-fastest-tenth](losing-the-fastest-tenth.md) | Why shards lose all holders with the fastest tenth, and why the ranking stays | Current |
+| [repairs-under-the-reference-load](repairs-under-the-reference-load.md) | The 736 repairs were due, and the 27 unverified servers may have been poll timeouts | Current |
 
 ## Storage
 
@@ -142,8 +145,10 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [fences](fences.md) | Fences order abandoned changes | Current |
 | [revising-a-precondition](revising-a-precondition.md) | How a publish gets past unrelated writers | Current |
 | [work-budget](work-budget.md) | A work budget for preconditions | Current |
-| [one-command-one-epoch](one-command-one-epoch.md) | One command, one epoch | Current |
+| [one-command-one-epoch](one-command-one-epoch.md) | One command, one epoch | Current, except for the rebuild of the index: see [ledger-of-a-bulk-load](ledger-of-a-bulk-load.md) |
 | [publisher-prefixes-and-tags](publisher-prefixes-and-tags.md) | Publishers' prefixes, their names on entries, and tags | Current |
+| [slow-holders-among-many](slow-holders-among-many.md) | A publisher's window and its jobs among 600 slow holders | Current |
+| [work-for-each-epoch](work-for-each-epoch.md) | What every server does with each epoch, apart from its ledger | Current |
 
 ## Reading
 
@@ -165,13 +170,17 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [reads-after-a-restart-of-all](reads-after-a-restart-of-all.md) | Reads after a restart of all servers | Current |
 | [http-version](http-version.md) | HTTP/1.1 against HTTP/2 | Current |
 | [read-cost](read-cost.md) | The CPU cost of a read inside a mesh | Current, except for the choice of mirrors: see [scheduler](scheduler.md) |
-| [cpu-under-the-reference-load](cpu-under-the-reference-load.md) | Where the CPU time of the reference load goes | Current |
+| [cpu-under-the-reference-load](cpu-under-the-reference-load.md) | Where the CPU time of the reference load goes | Current, except for the reader: see [reader-wake-ups](reader-wake-ups.md) |
 | [read-latency](read-latency.md) | Read latency at 20,000 reads a second | Superseded by [scheduler](scheduler.md) and [report-delay](report-delay.md) |
 | [hedging](hedging.md) | Choosing a mirror, and when to ask a second one | Superseded by [scheduler](scheduler.md) |
 | [cold-hedging](cold-hedging.md) | Hedging before the first latency sample | Superseded by [scheduler](scheduler.md) |
 | [silent-servers](silent-servers.md) | Reading past silent servers | Superseded by [scheduler](scheduler.md) |
 | [outage-recovery](outage-recovery.md) | Recovering from an outage of all servers | Superseded by [scheduler](scheduler.md) |
 | [hot-files](hot-files.md) | Spreading a popular file | Superseded by [scheduler](scheduler.md) and [piece-cache](piece-cache.md) |
+| [lookups-of-new-clients](lookups-of-new-clients.md) | The round trips and bytes of a lookup among 600 servers, and what a new client lost at its start | Current |
+| [parked-reads](parked-reads.md) | One search for all reads of an unreachable mesh, and what keeps the first epoch above 5 s | Current |
+| [reader-wake-ups](reader-wake-ups.md) | Fewer thread wake-ups in a reader | Current |
+| [work-stealing](work-stealing.md) | What the tail of reads consists of, and forty variants of the scheduler, of which none was kept | Current |
 
 ## Data sets on a reader's machine
 
@@ -225,6 +234,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [independent-verifier](independent-verifier.md) | A second implementation of the verifiers | Current |
 | [known-issues](known-issues.md) | Tests of the open bugs | Current for the marker of an expected failure. [The list](../docs/known-issues.md) has the open bugs |
 | [code-structure](code-structure.md) | The node's wiring, the test harnesses and the structure of the code | Current |
+| [race-detector-page-faults](race-detector-page-faults.md) | Page faults of the race detector, which made the library's tests miss their timeouts | Current |
 
 ## Measurements
 
@@ -270,6 +280,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [final-check-of-the-promises](final-check-of-the-promises.md) | The final check: mounts, relayed uploads, atomic publishes and recoveries under faults |
 | [final-check-of-the-packages](final-check-of-the-packages.md) | The final check of the README, the three packages, the files that users write and the documents |
 | [testing-aggregate-signatures](testing-aggregate-signatures.md) | Testing aggregate signatures, `--no-wait` and Restart |
+| [independent-test-of-the-faster-reads](independent-test-of-the-faster-reads.md) | An independent test of speculative, parked and coalesced reads, and of uploads |
 
 ## Reviews, and lists of suspected bugs
 
@@ -297,3 +308,4 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [leads-of-the-fourth-operations-tester](leads-of-the-fourth-operations-tester.md) | Leads of the fourth operations tester |
 | [leads-of-the-last-audit-and-storage-testers](leads-of-the-last-audit-and-storage-testers.md) | Leads of the last audit and storage testers |
 | [leads-of-the-last-clients-tester](leads-of-the-last-clients-tester.md) | Leads of the last clients tester |
+| [wrong-answers-that-stay](wrong-answers-that-stay.md) | The wrong answers that stay, and why |
