@@ -48,7 +48,8 @@ With that design, a power loss during a bulk load left a p99 of **7.8 s** in sec
 | Lookups that reached a server | 1,100 | 149 | 210 |
 | Dials | 10,137 | 9,677 | 8,770 |
 
-**This was not run on 600 real servers.** The remaining dials are 500 probes a second, and one connection for about every second read of the backlog.
+**This was not run on 600 real servers.** Nor was it timed on the quiet machine. With 60 servers on 4 contended cores, three runs failed 417, 1,477 and 2,093 reads, and two of the commit before it 1 and 18,819. Those decide nothing, but show that a starved reader still misses the 500.
+The remaining dials are 500 probes a second, and one connection for about every second read of the backlog.
 A recovery now also ends after 10 s, since some server of a large mesh returns in any 2 s. A search of few servers, as that of a repair beyond its budget, ends no other read.
 
 ## What stands in the way of 5 s
