@@ -39,6 +39,18 @@ Single runs on a 32-core EPYC at load averages of 100 to 700, so equal runs diff
 | Separate files for the index, the pages and the sets | 36.5 without and 35.7 with, at the same time | | | 1,874 and 1,746. Peak disk 618 and 512 |
 | Pages read in batches | 22, 7, 1 = **30** | 39 | 2.0 | 1,784 |
 
+All steps together, in three alternating runs on a quiet machine with 32 cores:
+
+| | 45070008 | fa5b9e73 |
+|---|---|---|
+| Mirror, µs for each file | 107.0, 107.9, 99.9 | 22.7, 21.6, 22.0 |
+| Voter | 116.8, 119.8, 111.3 | 30.4, 26.7, 28.1 |
+| The mirror's longest commit, CPU s | 20.5, 19.3, 17.6 | 1.6, 1.3, 1.1 |
+| One commit of 250,000 additions to an empty archive: build, check and store, wall s | 2.3, 2.3, 2.0 | 0.5, 0.6, 0.6 |
+| The same for replacements | 6.4, 5.8, 5.5 | 3.4, 3.2, 3.4 |
+| An import of those replacements, wall s | 6.1, 5.8, 5.4 | 5.7, 4.3, 4.3 |
+| Peak heap of that benchmark's four ledgers, MiB | 424, 428, 430 | 1,242, 1,180, 1,196 |
+
 ## The commit's index
 
 | Option | Verdict |
@@ -62,6 +74,7 @@ No certified rule has changed: the benchmark's epochs were built before the firs
 - **A limit of 256 blob references** instead of 64 saved 2% of the bytes, and needs more descriptors. Not kept.
 - **The block cache was empty [a third time](separate-machines.md#bulk-publish-200-servers-on-50-machines).** One iterator for the whole merge kept the epoch's batch charged to it, and a commit of 250,000 replacements took 44 s.
   The load of new files did not show that, since it has no lookups at a commit. The merge now follows the flush.
+- **The list of deleted pages preceded the head,** which [a tester turned into a lost stage](bugs/interrupted-commit-deletes-an-open-stage.md).
 
 ## The wait of a commit
 
@@ -75,6 +88,8 @@ A commit now passes large publications, but no older small one, and other change
 
 - b6a80594 refuses a ledger that has numbered a stage. A stage that it began is committed by rewriting each record. Both were run with real servers.
 - During a bulk load a server keeps up to 48 MiB of pages, three sets and a filter of 8 MiB or more. A proposal keeps up to 48 MiB of pages. Two real servers that also held a third of 600,000 files peaked at 401 and 469 MiB.
+  On 600 servers the typical one had about 480 MiB, against 390 in the first, smaller load. The highest had 1,174 MiB, against 722, which I did not trace.
+- A first synchronization now writes the index by SHA-256 after that by ID, not beside it. I did not time it again.
 - After a load, level 0 can keep 8 overlapping files instead of 2, and a cold lookup probes each one's filter. Late in the load, a random lookup by ID took 29 µs against 27 (one run each, at the same time).
 - A staged record has its path, and an object that is not new has one more key while it is staged.
 

@@ -8,6 +8,6 @@ which the collector deletes unread. That is right only if the epoch takes effect
 
 **Fix.** Those lists, the certificates and the changes of voters are written atomically with the head.
 
-**Test.** `TestRecoveryAfterAnInterruptedCommitKeepsItsStage`, which failed with a missing page before the fix.
+**Test.** `TestRecoveryAfterAnInterruptedCommitKeepsItsStage`, which failed with a missing page before the fix. The tester's script then passed (one run).
 
 **Cost.** One more small table for each large epoch.
