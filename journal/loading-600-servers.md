@@ -38,3 +38,33 @@ A machine used 2.9 GB of disk for 830,000 files, which extrapolates to 7 of its 
 ## The question for the second run
 
 Do the cheaper ledger, the voter that stores beside its loop, and bounded uploads meet the table with all 2 million files, through a power loss? Does every file read back?
+
+## Second run: commit cb77080b, 2 million files
+
+New machines and new seeds. It adds [the cheaper ledger](ledger-of-a-bulk-load.md), [the voter that stores beside its loop](bugs/large-epoch-marks-answers.md), and [the changes to uploads](slow-holders-among-many.md).
+Every server lost power at second 202, and started again 4 s later. The eight commands continued by themselves. Bold figures miss their target.
+
+| | Measured | Required | Limit |
+|---|---|---|---|
+| The load, including the power loss | 393 s, with no failed command | 900 s | 90 s |
+| Servers' CPU time for each file, less 17 cores for the reads | 20.0 ms; 23.4 with the reads | 30 | 13 |
+| A small save, outside the 40 s around the power loss | p50 9.3 s. p99 14.6 s before the first commit, and 18.4 s during the commits | p99 15 s, apart from one commit | 5.2 s without publishers |
+| From a stage's last batch to the end of its command | **22 to 49 s.** Successive commands ended 5 to 18 s apart | 20 s | About 3 s of CPU time |
+| Marked answers | 0 of 7.2 million under load. 245,000 in the 15 s after the restart | 1 in 10,000 | |
+| Honest servers unverified | 0 under load. After the restart all, until their audits: 102 at second 24, and none at 34 | 0 | |
+| Files reported at risk; repairs | 0; 1 | 0 | |
+| Cores 0 to 10 s after SIGKILL of eight running publishers; 10 to 20 s after | 109; 32, of which the voters 3 | Only the remaining copies | 7 when idle |
+| The p99 of reads under load | 200 ms, with no failure | | |
+| The same, 5 to 15 s after the restart | **7,163 ms** | 1,000 | |
+| Disk of a machine with four servers; memory of a server, at most | 5.8 GB; 1.2 GB | | |
+
+`get -r` on the eight clients then read all 2 million files back in 16 to 31 s, and verified them against the manifest. Repeating the eight commands certified no file, so the manifest has the generated bytes' hashes.
+The recorder did not run. The 30,600 reads that failed all began within 10 s of the power loss.
+
+| Phase, seconds | Half of the publishers | 90% and the last | User, kernel, stolen, idle % | Why the last was last |
+|---|---|---|---|---|
+| Uploading and staging | 318 | 367 | 24, 22, 5, 47 | Waiting for epochs: one of about 20,000 files every 3.5 s. The publishers in `asia` got a third as many batches at first, which was not traced |
+| Committing | 367 | 392 | 40, 22, 4, 33 | Waiting for the other commits, and behind the others' batches |
+
+So the machines now mostly wait for each other. The first commit took 33 s with no other ahead of it. A later change lets a commit go before waiting batches, and has not run at this size.
+Neither have the later fixes of [parked reads](parked-reads.md). Each figure is from one run.

@@ -191,3 +191,61 @@ It fits 500 machines if slower servers share them: a fast server has its own, an
 
 The split was fixed before the run: 220 machines for the servers, 271 readers with 4 vCPUs and 82 MB/s each, 6 for the Sybils and a coordinator. The loaded case uses every second reader.
 The peer runs as long as the mesh. The row "without starved readers" stays a diagnosis.
+
+## Fourth table: commit 43a29ee0
+
+600 servers, 151 voters, 2 million entries and 700 running Sybils, on 498 machines. No answer was wrong, and the checker found no violation in the recorded run.
+**Every target was missed, and the figures are worse than those of 328 servers.** The commit has [fewer wake-ups](reader-wake-ups.md), [the changes for new clients](lookups-of-new-clients.md), and [work stealing](work-stealing.md), which was removed afterwards.
+
+| Run, in this order | Warm | Failed | One-shot | Plain | Marked |
+|---|---|---|---|---|---|
+| Limit | 22; 133 | 0 | 62; 189 | 42; 150 | |
+| Seed 11301, 20,000 reads/s from empty caches, recorded: 60 s | **45; 1,517** | 0 of 1.2 million | 131; 1,848 | 188; 2,086 | |
+| Its first 10 s; seconds 20 to 50 | 167; 2,405 and 36; 551 | | | | |
+| The 10 s after it, with the fastest tenth paused | **461; 10,509** | **3**, and 2 in the next 5 s | 2,291; 10,559 | 542; 15,533 | 243,000 in the whole run |
+| The peer, the same seed | No result | | | | |
+| Seed 11302, half of the readers with 170 MB/s each, 45 s | **84; 2,736** | **48** | 2,061; 3,936 | 247; 4,851 | 745,000 of 900,000 |
+| Seed 11304, half of the rate: 30 s | 42; 569 | 0 | | | |
+| Its next 15 s, without an event | 41; 1,981 | 0 | | | 143,000 in the whole run |
+| The 10 s after that, with the fastest tenth paused | 99; 2,039 | **6** | | | |
+| The peer, the same seed and rate | No result | | | | |
+
+| Phase, s | Half of the machines | 90% | Last | Up to 90%: user, kernel, stolen, disk, idle | Why the last was last |
+|---|---|---|---|---|---|
+| Write the ledger and objects (equipment) | 44.5 | 59.9 | 100.8 | 35, 34, 2, 1, 29% | More work: a fast server in `oc` |
+| Start | 2.5 | 4.4 | 44.3 | 22, 23, 6, 1, 49% | More work: 117 Sybils on one machine |
+| Become verified, from the last start | 0 | 0.1 | 13.8 | | Waiting for audits |
+
+| During the reads of seed 11301 | User | Kernel | Stolen | Disk | Idle | Link use | The program, % of a core |
+|---|---|---|---|---|---|---|---|
+| Readers | 7% | 18% | 9% | 0% | 66% | | 36 |
+| Servers at 2,000 Mbit/s | 11% | 29% | 8% | 0% | 51% | 66% | 48 |
+| Machines with five slower servers | 26% | 43% | 15% | 0% | **17%** | 42% at 500, 12% at 50 | 17 and 8 for each |
+| Sybils | 65% | 27% | 6% | 0% | 1% | | |
+
+| Warm reads of seed 11301, mean ms | Count | Lookup | Reader's window | Offline | Cheat | Busy server | Set-up and round trip | Other region | Cache's fetch | Queue and transfer | After the last byte |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Fastest 90% of the whole run | 1,297,011 | 43 | 1 | 1 | 0 | 10 | 22 | 14 | 1 | 17 | 6 |
+| Slowest 1% of seconds 0 to 10, up to 256 KiB | 353 | **2,421** | 0 | 89 | 25 | 92 | 90 | 53 | 33 | 7 | 18 |
+| Above 4 MiB | 1,064 | 323 | 1,609 | 44 | 63 | **1,803** | 62 | 154 | 389 | 109 | 5 |
+| Slowest 1% of seconds 20 to 50, up to 256 KiB | 1,084 | 174 | 0 | 4 | 3 | 16 | 31 | 39 | 39 | 4 | **636** |
+| 256 KiB to 4 MiB | 2,121 | 119 | 3 | 5 | 4 | 85 | 55 | 182 | 22 | 90 | **267** |
+| Larger | 2,566 | 51 | 111 | 3 | 5 | **310** | 56 | 175 | 16 | 110 | 19 |
+
+**Why the last reads were last: saturated server machines, and then late freshness certificates.** No reader stood out: the worst had 1% of the slowest reads.
+The shared machines were 83% busy on average, and they ran four fifths of the voters. The time after the last byte is a read's wait for its certificate.
+From second 50, and in both later runs, renewals failed in thousands, answers were marked and saves failed. Voters then spent a third of their CPU time on new peer links.
+At half of the read rate those machines were still 78% busy, so the reads were not most of their load. [That overload](bugs/failed-renewals-overload-voters.md) is a bug of the product.
+
+**My mistakes in the equipment.** I gave five servers 2 vCPUs, from the mean use of the third table, and that left no reserve. Those servers had 1 vCPU each before.
+So these runs do not separate the size of the mesh, the shared machines and the changes since daa3de7e. Each run also inherited the overload of the one before it.
+The peer's redirector saturated its machine's tunnel at 20,000 requests a second, which also cut off the coordinator, and the run at half of the rate did not end in time.
+That used the machine time that was planned for the loaded peer and for the loss of a region. The redirector needs machines of its own.
+
+## What stands in the way after the fourth table
+
+- **Voters on busy machines.** A late certificate delays every read, and its renewal has no priority over reads of other processes.
+- **New clients on cold caches.** The first second had 476; 3,144, and the p99 needed 20 s to fall below 600. Seconds 0 to 10 alone have more than 1% of the minute's reads above 250 ms.
+- **Large files,** which wait for a busy server or another region even in the best 30 s. [Forty variants of the scheduler](work-stealing.md) gained at most 4% each.
+- **Capacity after a loss.** The fastest tenth is 30% of the links, and [some shards lose every holder](losing-the-fastest-tenth.md).
+- **The reader's CPU time** is [1.35 to 1.43 times the peer's](reader-wake-ups.md) on 20 servers. Among 600, opening connections is a further 8% of it.
