@@ -280,6 +280,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [final-check-of-the-promises](final-check-of-the-promises.md) | The final check: mounts, relayed uploads, atomic publishes and recoveries under faults |
 | [final-check-of-the-packages](final-check-of-the-packages.md) | The final check of the README, the three packages, the files that users write and the documents |
 | [testing-aggregate-signatures](testing-aggregate-signatures.md) | Testing aggregate signatures, `--no-wait` and Restart |
+| [independent-test-of-the-bulk-ledger](independent-test-of-the-bulk-ledger.md) | A model's test of the bulk ledger, the recovery fixes and the tests in virtual time |
 | [independent-test-of-the-faster-reads](independent-test-of-the-faster-reads.md) | An independent test of speculative, parked and coalesced reads, and of uploads |
 
 ## Reviews, and lists of suspected bugs
