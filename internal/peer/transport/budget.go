@@ -31,7 +31,8 @@ var tokensPerSecond = [priorityCount]rate.Limit{PriorityNormal: 500, PriorityHig
 // account holds what all the servers of one operator share.
 type account struct {
 	budgets [priorityCount]budget
-	links   []*link // The inbound ones. Transport.mutex guards it.
+	// links are the inbound ones, and closingLinks those that were evicted from links. Transport.mutex guards both.
+	links, closingLinks []*link
 }
 
 type budget struct {

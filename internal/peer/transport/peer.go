@@ -19,6 +19,8 @@ const (
 	simultaneousOpenWindow = 2 * time.Second
 	maxLinksPerPeer        = 4
 	maxLinksPerOperator    = 256
+	// maxClosingLinksPerOperator bounds the links beyond maxLinksPerOperator that have been retired and are still open.
+	maxClosingLinksPerOperator = 32
 )
 
 var (
@@ -196,6 +198,7 @@ func (t *Transport) runLink(l *link) {
 	p.links = slices.DeleteFunc(p.links, isThisLink)
 	if l.account != nil {
 		l.account.links = slices.DeleteFunc(l.account.links, isThisLink)
+		l.account.closingLinks = slices.DeleteFunc(l.account.closingLinks, isThisLink)
 	}
 	if p.current == l {
 		p.current, p.failureCount, p.failedAt = nil, 1, time.Now()
@@ -213,10 +216,14 @@ func (t *Transport) attachLink(l *link) {
 		return
 	}
 	p := t.getPeer(l.peer)
-	p.links = appendLink(p.links, l, maxLinksPerPeer)
+	p.links = appendLink(p.links, l, maxLinksPerPeer, closeEvictedLink)
 	l.account = t.findAccount(l.peer)
 	if l.account != nil && !l.outbound {
-		l.account.links = appendLink(l.account.links, l, maxLinksPerOperator)
+		// A close without a goodbye is a failure, after which IsReachable dials again, and so evicts the next link.
+		l.account.links = appendLink(l.account.links, l, maxLinksPerOperator, func(evicted *link) {
+			t.retireLinkLocked(evicted)
+			l.account.closingLinks = appendLink(l.account.closingLinks, evicted, maxClosingLinksPerOperator, closeEvictedLink)
+		})
 	}
 	previous := p.current
 	if previous != nil && previous.ctx.Err() == nil && time.Since(previous.openedAt) < simultaneousOpenWindow &&
@@ -238,11 +245,13 @@ func (t *Transport) attachLink(l *link) {
 	}
 }
 
-// appendLink closes the least recently used link if links is at its limit.
-func appendLink(links []*link, added *link, limit int) []*link {
+func closeEvictedLink(l *link) { l.cancel(errLinkLimit) }
+
+// appendLink passes the least recently used link to evict, and removes it, if links is at its limit.
+func appendLink(links []*link, added *link, limit int, evict func(*link)) []*link {
 	if len(links) >= limit {
 		evicted := slices.MinFunc(links, func(a, b *link) int { return a.getLastActivity().Compare(b.getLastActivity()) })
-		evicted.cancel(errLinkLimit)
+		evict(evicted)
 		links = slices.DeleteFunc(links, func(l *link) bool { return l == evicted })
 	}
 	return append(links, added)
@@ -252,6 +261,10 @@ func appendLink(links []*link, added *link, limit int) []*link {
 func (t *Transport) retireLink(l *link) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.retireLinkLocked(l)
+}
+
+func (t *Transport) retireLinkLocked(l *link) {
 	if p := t.getPeer(l.peer); p.current == l {
 		p.current = nil
 	}
