@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/aggregate"
@@ -16,11 +17,21 @@ import (
 // A correct one asks for up to 5 in a slot in which it collects, times maxHeaderCount.
 const sharesPerSecond, shareBurstCount = 5, 15
 
+// cachedShareCount exceeds the statements of the slots whose requests can still arrive.
+const cachedShareCount = 64
+
 // shareSigner signs statements with the voter's aggregation key.
 type shareSigner struct {
 	config Config
 	// limiters holds a *[rate.Limiter] for each voter that has asked.
 	limiters sync.Map
+	// recentShares computes each share once, since all collectors of a slot ask for the same one.
+	recentShares *lru.Cache[freshness.Statement, func() aggregate.Share]
+}
+
+func newShareSigner(config Config) *shareSigner {
+	recentShares, _ := lru.New[freshness.Statement, func() aggregate.Share](cachedShareCount) // The size is positive.
+	return &shareSigner{config: config, recentShares: recentShares}
 }
 
 // signShare returns nil if this voter has no aggregation key, or collector is no voter or exceeds its rate.
@@ -33,7 +44,13 @@ func (s *shareSigner) signShare(collector signing.PublicKey, statement freshness
 	if limiter, _ := s.limiters.LoadOrStore(collector, rate.NewLimiter(sharesPerSecond, shareBurstCount)); !limiter.(*rate.Limiter).Allow() {
 		return nil
 	}
-	return aggregate.DeriveKey(s.config.Key).Sign(s.config.Ledger.ArchiveID(), statement)
+	computeShare := sync.OnceValue(func() aggregate.Share {
+		return aggregate.DeriveKey(s.config.Key).Sign(s.config.Ledger.ArchiveID(), statement)
+	})
+	if cached, isCached, _ := s.recentShares.PeekOrAdd(statement, computeShare); isCached {
+		return cached()
+	}
+	return computeShare()
 }
 
 // aggregateCertificate replaces each signature of collected whose voter has a valid one in shares.

@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"time"
@@ -56,6 +57,21 @@ func TestSharesGoOnlyToVotersAtALimitedRate(t *testing.T) {
 			if shareCount != expected || signatureCount != 2*shareBurstCount {
 				t.Errorf("server %d: shareCount=%d signatureCount=%d, expected %d and %d", collectorIndex, shareCount, signatureCount, expected, 2*shareBurstCount)
 			}
+		}
+	})
+}
+
+func TestCollectorsOfOneStatementGetOneComputedShare(t *testing.T) {
+	runArchiveMesh(t, membershiptest.NewAggregating(4, 4), func(m *testMesh) {
+		state, shares := m.source.Current(), m.servers[0].Signer.shares
+		statement := freshness.Statement{HeaderHash: state.HeaderHash, ExpiryUnixMilli: computeSlotExpiry(time.Now())}
+		first, second := shares.signShare(state.Voters[1], statement), shares.signShare(state.Voters[2], statement)
+		if &first[0] != &second[0] {
+			t.Error("the share of one statement is computed twice")
+		}
+		statement.ExpiryUnixMilli++
+		if expected := aggregate.DeriveKey(m.servers[0].key).Sign(m.archive.ID, statement); !bytes.Equal(shares.signShare(state.Voters[1], statement), expected) {
+			t.Error("the share of another expiry is not that of its statement")
 		}
 	})
 }

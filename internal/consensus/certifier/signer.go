@@ -58,7 +58,7 @@ type Signer struct {
 
 func newSigner(config Config) *Signer {
 	return &Signer{
-		config: config, startedAt: time.Now(), shares: &shareSigner{config: config},
+		config: config, startedAt: time.Now(), shares: newShareSigner(config),
 		rules: deadline.New(0, config.Ledger.Current().Header.Epoch), changed: make(chan struct{}),
 	}
 }
