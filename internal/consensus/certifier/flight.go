@@ -84,16 +84,12 @@ func (c *flightCache[Key, Result]) joinFlight(tasks *taskGroup, key Key, task fu
 	return c.last
 }
 
-// peekResult returns the result of the flight of key if that has ended, and otherwise the zero value.
-func (c *flightCache[Key, Result]) peekResult(key Key) (result Result, err error) {
+// findFlight returns the flight of key, or nil if none has started.
+func (c *flightCache[Key, Result]) findFlight(key Key) *flight[Result] {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.last != nil && c.key == key {
-		select {
-		case <-c.last.done:
-			return c.last.result, c.last.err
-		default:
-		}
+	if c.key != key {
+		return nil
 	}
-	return result, nil
+	return c.last
 }

@@ -79,6 +79,7 @@ func New(config Config) *Service {
 	}
 	tasks := newTaskGroup()
 	signer, collector, fetcher := newSigner(config), newCollector(config, tasks), newFetcher(config, tasks)
+	collector.source.relaySource, fetcher.source.relaySource = fetcher.source, fetcher.source
 	registerHandler(config.Network, MethodSign, signer.signStatement)
 	registerHandler(config.Network, MethodAcknowledge, signer.acknowledgeEpoch)
 	registerHandler(config.Network, MethodCollect, collector.source.serveRequest)

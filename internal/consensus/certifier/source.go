@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
@@ -43,6 +44,8 @@ type source struct {
 	slots  flightCache[slotKey, *Proof]
 	// nonces and instants batch the requests for a nonce, with and without a lifetime.
 	nonces, instants *nonceBatcher
+	// relaySource is the source of the server's fetcher, which may be this one.
+	relaySource *source
 }
 
 // obtainFunc returns the certificate that request asks for.
@@ -61,9 +64,7 @@ func (s *source) serveRequest(ctx context.Context, _ signing.PublicKey, request 
 	var proof *Proof
 	switch {
 	case request.IsInstant:
-		if proof = s.findSlotProof(); proof == nil {
-			proof, err = s.instants.proveNonce(ctx, request.Nonce)
-		}
+		proof, err = s.proveInstant(ctx, request.Nonce)
 	case request.hasNonce():
 		proof, err = s.nonces.proveNonce(ctx, request.Nonce)
 	default:
@@ -92,11 +93,19 @@ func (s *source) getSlotKey() slotKey {
 	return slotKey{computeSlotExpiry(now), s.config.Ledger.Current().Header.NextVoterSetHash}
 }
 
-// findSlotProof returns the certificate of the current slot if another request has already obtained it, or nil.
-func (s *source) findSlotProof() *Proof {
-	proof, err := s.slots.peekResult(s.getSlotKey())
-	if err != nil {
-		return nil
+// findSlot returns a flight that this server has already started for the current slot, or nil.
+func (s *source) findSlot() *flight[*Proof] {
+	key := s.getSlotKey()
+	return cmp.Or(s.slots.findFlight(key), s.relaySource.slots.findFlight(key))
+}
+
+// proveInstant starts a collection only if no request has needed the certificate of the current slot, or the local clock
+// rejects that. Otherwise it shares that flight, and also its failure: slow voters would be no faster with more requests.
+func (s *source) proveInstant(ctx context.Context, nonce signing.Hash) (*Proof, error) {
+	if slot := s.findSlot(); slot != nil {
+		if proof, err := slot.waitForResult(ctx); err == nil || proof == nil {
+			return proof, err
+		}
 	}
-	return proof
+	return s.instants.proveNonce(ctx, nonce)
 }
