@@ -48,6 +48,8 @@ type testServer struct {
 	// storing, if set, is the certified header that the server began to store at storingSince.
 	storing      atomic.Pointer[certificate.Header]
 	storingSince time.Time
+	// beforeRequest, if set, runs before each handler.
+	beforeRequest atomic.Pointer[func(method string, request []byte)]
 }
 
 // runMesh starts every server. All have finished Restart, and are older than a statement's lifetime.
@@ -126,6 +128,16 @@ func (s *testServer) Call(ctx context.Context, to signing.PublicKey, method stri
 		}
 	}
 	return s.Network.Call(ctx, to, method, request)
+}
+
+// Handle adds beforeRequest to handler.
+func (s *testServer) Handle(method string, options transport.Options, handler transport.Handler) {
+	s.Network.Handle(method, options, func(ctx context.Context, from signing.PublicKey, request []byte) ([]byte, error) {
+		if hook := s.beforeRequest.Load(); hook != nil {
+			(*hook)(method, request)
+		}
+		return handler(ctx, from, request)
+	})
 }
 
 // stopFollowing keeps s at its epoch.

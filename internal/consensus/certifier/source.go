@@ -72,7 +72,12 @@ func (s *source) serveRequest(ctx context.Context, _ signing.PublicKey, request 
 		if delay := computeSlotDelay(now, request.ExpiryUnixMilli); delay <= freshness.ClockMargin {
 			_ = wakeup.Sleep(ctx, delay) // waitForResult reports the end of ctx.
 		}
-		proof, err = s.joinSlot().waitForResult(ctx)
+		slot := s.findSlot()
+		// The sender of a late request chose this server for an earlier slot, and the current one has its own collectors.
+		if isLate := request.ExpiryUnixMilli < computeSlotExpiry(now); !isLate || slot == nil {
+			slot = s.joinSlot()
+		}
+		proof, err = slot.waitForResult(ctx)
 	}
 	if proof == nil {
 		return nil, err
