@@ -3,6 +3,7 @@ package certifier
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/base/wakeup"
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
@@ -67,6 +68,8 @@ func (s *source) serveRequest(ctx context.Context, _ signing.PublicKey, request 
 		proof, err = s.proveInstant(ctx, request.Nonce)
 	case request.hasNonce():
 		proof, err = s.nonces.proveNonce(ctx, request.Nonce)
+	case s.config.hasSoleSigner(): // The flight would fail, and with it the instant requests of its slot.
+		err = errors.New("a certificate of up to three voters needs a nonce")
 	default:
 		now, _ := s.config.ReadClock()
 		if delay := computeSlotDelay(now, request.ExpiryUnixMilli); delay <= freshness.ClockMargin {

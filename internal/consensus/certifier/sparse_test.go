@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/freshness"
+	"github.com/auditable-mirror-mesh/mirrormesh/internal/format/signing"
 )
 
 // readSparsely reads at each server in turn, at the rate of its auditors, and returns the lowest fresh epoch.
@@ -96,6 +97,19 @@ func TestInstantQueryOfAClientMakesNoCommandWait(t *testing.T) {
 			m.source.Advance()
 			if wait := mirror.collectWait(); wait != 0 {
 				t.Errorf("voterCount=%d: wait=%v, expected 0", voterCount, wait)
+			}
+		})
+	}
+}
+
+// No verifier accepts an expiry from up to three voters, and an instant request shares the result of the slot.
+func TestLyingSlotRequestToASoleSignerMarksNoSparseRead(t *testing.T) {
+	for _, method := range []string{MethodRelay, MethodCollect} {
+		runMesh(t, 1, 2, func(m *testMesh) {
+			voter, liar, mirror := m.servers[0], m.servers[1], m.servers[2]
+			_, _ = liar.Call(m.t.Context(), voter.key.Public(), method, signing.Encode(certificateRequest{ExpiryUnixMilli: computeSlotExpiry(time.Now())})) // Its result is irrelevant.
+			if _, ok := mirror.FindFreshEpoch(m.t.Context()); !ok {
+				m.t.Errorf("method=%s: a sparse read is marked", method)
 			}
 		})
 	}
