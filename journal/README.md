@@ -296,6 +296,7 @@ A name such as `storage/damaged-copy-needs-own-tree` is that of a tester's repro
 | [review-of-disks-and-protocol-changes](review-of-disks-and-protocol-changes.md) | A review of several disks, and of the protocol changes since e4dcea33 |
 | [review-of-the-testers-fixes](review-of-the-testers-fixes.md) | A review of the testers' own fixes |
 | [review-of-the-last-changes](review-of-the-last-changes.md) | A review of broadcasts, stripes, the merge's `--keep` and repair's waits, and tests of the open bugs |
+| [review-of-the-freshness-changes](review-of-the-freshness-changes.md) | A review of unstored statements, shared flights, evicted links, parked reads and the changed tests of uploads |
 | [independent-test-of-request-budgets](independent-test-of-request-budgets.md) | An independent test of the request budgets |
 | [independent-test-of-sources-and-imports](independent-test-of-sources-and-imports.md) | An independent test of the fixes to sources, local copies and imports |
 | [independent-test-of-views-and-clients](independent-test-of-views-and-clients.md) | An independent test of the fixes to routes and clients |
