@@ -187,3 +187,9 @@ A model ran every other package once, at a low priority beside other work. No te
 
 `TestEachPieceIsCountedOnceWhateverTheMirrorsDo` of `download` counted 19 of 20 spans in 1 of 262 runs, and once before that. Inferred: a hedge had ended the last read before the silent mirror's handler ran.
 The test now waits until every goroutine is blocked before it compares the same counts, and failed 0 of 1,689 runs.
+
+## Witnesses in another order
+
+`TestSilentWitnessIsReplacedAfterTheTakeoverDelay` failed one run of CI, and 2 of 1,200 repeats. The fixture started the voter before the other servers had joined its network.
+In 4 of 3,200 starts, the voter's first probe found server 1 absent, and rightly appointed servers 2, 3 and 4, or 4, 1 and 2. The fixture now runs no server until all have joined.
+No test's assertion, timeout or workload changed, and 0 of 6,400 repeats failed. A model did this, and nobody has reviewed it.

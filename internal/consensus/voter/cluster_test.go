@@ -28,6 +28,8 @@ import (
 // cluster runs voters with real ledgers and catch-up on an in-memory network, inside a synctest
 // bubble. Its durations are virtual time, so they count timers and message delays only.
 type cluster struct {
+	// joined, if set, is closed once the initial servers have joined the network, so that none finds another absent.
+	joined    chan struct{}
 	t         *testing.T
 	archive   membershiptest.Archive
 	mesh      *transporttest.Mesh
@@ -65,9 +67,11 @@ func startServers(c *cluster) *cluster {
 	for range serverCount {
 		c.servers = append(c.servers, c.newServer())
 	}
+	c.joined = make(chan struct{})
 	for index := range serverCount {
 		c.start(index)
 	}
+	close(c.joined)
 	return c
 }
 
@@ -115,7 +119,12 @@ func (c *cluster) start(serverIndex int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	for _, run := range []func(context.Context) error{s.Run, follower.Run, s.certifier.Run} {
-		running.Go(func() { _ = run(ctx) })
+		running.Go(func() {
+			if c.joined != nil {
+				<-c.joined
+			}
+			_ = run(ctx)
+		})
 	}
 	s.stop = sync.OnceFunc(func() {
 		c.mesh.Leave(key)
