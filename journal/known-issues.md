@@ -96,7 +96,11 @@ Models read these from the code, and reproduced none.
 
 | Suspected bug | Record |
 |---|---|
-| After a client's certificate has expired, one slow lookup delays all its reads | [intermittent-failures](intermittent-failures.md) |
+| A sole server that stores an epoch in a ledger whose damage it has not noticed may be unable to import that epoch, and then stays stopped. `TestSoleServerSurvivesDamageToAnyOneFile` failed so once on a loaded machine, and passed 57 repeats of that case | None |
+| Content that a merge has retired, and that a longer lost history saved again, may be deleted while that history's server is down. Holders also do not wait for a server that only lost epochs admitted | [independent-test-of-the-bulk-ledger](independent-test-of-the-bulk-ledger.md) |
+| Behind a proxy, a parked read can wait through an outage and still fail | [independent-test-of-the-faster-reads](independent-test-of-the-faster-reads.md) |
+| Clients with wrong clocks, and failing servers, still make further work for slow voters | [failed-renewals-overload-voters](bugs/failed-renewals-overload-voters.md#what-remains) |
+| Four library answers were up to 2.5 s old while two of four voters were paused. The record lacks their marks | [review-of-the-freshness-changes](review-of-the-freshness-changes.md) |
 
-The others of this list have since been fixed: [a merge's retired files](bugs/merge-revives-retirement-of-another-branch.md), [a holder without the epoch](bugs/holder-without-the-epoch-deletes-lost-file.md),
+The others of this list have since been fixed: [a slow lookup](bugs/slow-lookup-delays-every-read.md), [a merge's retired files](bugs/merge-revives-retirement-of-another-branch.md), [a holder without the epoch](bugs/holder-without-the-epoch-deletes-lost-file.md),
 [a sole voter's clock](bugs/busy-sole-voter-ends-retention.md) and [a file that all holders block](bugs/blocked-file-stops-repair-of-its-shard.md). A paused virtual machine [now has a test](wrong-answers-that-stay.md).

@@ -242,6 +242,16 @@ So these runs do not separate the size of the mesh, the shared machines and the 
 The peer's redirector saturated its machine's tunnel at 20,000 requests a second, which also cut off the coordinator, and the run at half of the rate did not end in time.
 That used the machine time that was planned for the loaded peer and for the loss of a region. The redirector needs machines of its own.
 
+**On 60 servers** of a quiet machine, three alternating runs with seeds 12101 to 12103 show no change of the latency. a8d6bb89 has all changes but those for the overload.
+
+| | b6a80594 | a8d6bb89 |
+|---|---|---|
+| Warm p99 | 159, 212, 218 | 156, 213, 215 |
+| The 10 s after losing the fastest tenth | 484, 678, 524 | 467, 655, 522 |
+| One-shot p99; plain p99 | 266, 335, 402; 324, 497, 376 | 274, 345, 399; 315, 502, 376 |
+| A reader's process, % of a core | 48, 49, 51 | 31, 32, 33 |
+| A save's p99, of 140 | 5,534, 5,487, 6,178 | 5,950, 5,758, 6,837 |
+
 ## What stands in the way after the fourth table
 
 - **Voters on busy machines.** A late certificate delays every read, and its renewal has no priority over reads of other processes.

@@ -44,3 +44,4 @@ No rule for signing or accepting a statement has changed.
 
 - A failing server without a vote asks another voter in each slot, so that no liar or partition holds it. That can take one handshake: by calculation up to 8 a second for each voter of this mesh.
 - Clients whose clocks reject certificates still cause up to four collections a second at each collector that is asked, and slow voters raise the number of those collectors.
+- None of these changes has run on 600 servers. [The review](../review-of-the-freshness-changes.md) found and fixed one regression among up to three voters.
