@@ -66,3 +66,13 @@ The servers now get 3.3 of the 4 cores, and use them for the whole 9 s. Half of 
 | Initializing the program, and opening the ledger and the services | 9% |
 
 Postponing the plan would gain about 0.6 s, and was not built. Each server has 55 ms of CPU time a second here, so the target needs half of all this work gone.
+
+## With all later fixes
+
+The same restart of 60 servers on 4 cores of the quiet machine, three alternating runs. The next epoch was not timed.
+
+| | b6a80594 | cf55bdcc |
+|---|---|---|
+| Failed reads after the restart, of about 60,000 | 2, 2,880, 3,626 | 0, 0, 0 |
+| Seconds until the median read is under 100 ms again | 13.1, 18.8, 18.0 | 2.1, 2.0, 3.1 |
+| Seconds until the publish ends | 37.5, 44.0, 43.6 | 17.0, 16.5, 15.3 |

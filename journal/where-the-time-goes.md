@@ -258,4 +258,6 @@ That used the machine time that was planned for the loaded peer and for the loss
 - **New clients on cold caches.** The first second had 476; 3,144, and the p99 needed 20 s to fall below 600. Seconds 0 to 10 alone have more than 1% of the minute's reads above 250 ms.
 - **Large files,** which wait for a busy server or another region even in the best 30 s. [Forty variants of the scheduler](work-stealing.md) gained at most 4% each.
 - **Capacity after a loss.** The fastest tenth is 30% of the links, and [some shards lose every holder](losing-the-fastest-tenth.md).
+- **The loss of a region** has no real run. The simulator gives 3 times the steady p99.
+- **The first epoch after a restart of all servers** takes [8.7 to 10.8 s](parked-reads.md) on 4 saturated cores, with a flat profile. No read fails after the restart.
 - **The reader's CPU time** is [1.35 to 1.43 times the peer's](reader-wake-ups.md) on 20 servers. Among 600, opening connections is a further 8% of it.
